@@ -28,11 +28,21 @@ public interface ProtocolLimits {
         return 1024;
     }
 
+    /** In a site with so many servers, a mover tells each of an announcement directly. The heartbeats of fewer cost the catalog little. */
+    default int leastServersToTell() {
+        return 9;
+    }
+
     default int cachedTables() {
         return 200_000;
     }
 
-    /** A table that was cached is loaded again, unasked, once it has not been announced for this long. */
+    /** Only a table that a request has used within this time is loaded again unasked. Else each server would load each table of a batch. */
+    default Duration reloadIfUsedWithin() {
+        return Duration.ofMinutes(1);
+    }
+
+    /** Such a table is loaded again once it has not been announced for this long. */
     default Duration reloadAfter() {
         return Duration.ofSeconds(5);
     }

@@ -1,5 +1,8 @@
 package dev.decant.protocol.lease;
 
+import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.HashMap;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
@@ -25,6 +28,9 @@ public final class InvalidationHandshake {
     private static final Duration WAKE_AGAIN_AFTER = Duration.ofMillis(100);
 
     private static final int ANSWERS_A_GATHERING = 32;
+
+    /** A direct answer costs the catalog no write, and mostly no read. */
+    private static final int DIRECT_ANSWERS_A_GATHERING = 512;
 
     /** Each makes three calls to the catalog, and requests that need a view would queue behind those of a whole site. */
     private static final int WOKEN_AT_ONCE = 8;
@@ -52,6 +58,11 @@ public final class InvalidationHandshake {
     private final Deque<Unsent> unsent = new ArrayDeque<>(1);
     private final Deque<Stored> stored = new ArrayDeque<>();
     private List<ServerRegistry.Server> servers = List.of();
+    
+    /** By server, its key, and the last announcement that it has answered directly. */
+    private final Map<String, String> keys = new HashMap<>();
+
+    private final Map<String, Long> answered = new HashMap<>();
     private List<String> awaited = List.of();
     private long announced;
     private long trimmed;
@@ -71,6 +82,13 @@ public final class InvalidationHandshake {
         this.announcing = new PeriodicTask(ports, limits::heartbeat, this::announce);
         this.watching = new PeriodicTask(ports, this::untilNextLook, this::watch);
         this.tidying = new PeriodicTask(ports, () -> limits.logKeep().dividedBy(8), this::tidy);
+        ports.wakeup().onNote(this::hear);
+    }
+
+    private void hear(byte[] signed) {
+        HandshakeNote.verify(signed, server -> keys.getOrDefault(server, ""))
+                .filter(note -> note.isAnswer() && note.log().equals(run))
+                .ifPresent(note -> answered.merge(note.server(), note.number(), Math::max));
     }
 
     public List<PeriodicTask> routines() {
@@ -107,7 +125,8 @@ public final class InvalidationHandshake {
             unsent.remove();
             announced = next.entry().number();
             stored.add(new Stored(announced, ports.loop().nanos(), next.waiters()));
-            wake(servers);
+            boolean isDirect = servers.size() >= limits.leastServersToTell() && !keys.isEmpty();
+            inTurns(servers, isDirect ? server -> tell(server, next.entry()) : this::wake);
             ports.loop().after(FIRST_LOOK.plus(untilWakeup(servers.size() - 1)), watching::hurry);
             if (!asked.isEmpty()) {
                 announcing.hurry();
@@ -119,17 +138,31 @@ public final class InvalidationHandshake {
                     ports.loop(),
                     gathering
                             .get()
-                            .multipliedBy(1 + answers / ANSWERS_A_GATHERING)
+                            .multipliedBy(1 + answers / (isDirect ? DIRECT_ANSWERS_A_GATHERING : ANSWERS_A_GATHERING))
                             .plusMillis(20 + 2L * servers.size()));
         });
     }
 
-    private void wake(List<ServerRegistry.Server> some) {
-        some.stream()
-                .limit(WOKEN_AT_ONCE)
-                .forEach(server -> ports.wakeup().wake(server.heartbeat().wakeup()));
+    /** Only once the announcement is stored. Should the note or its answer be lost, a wakeup follows. */
+    private void tell(ServerRegistry.Server server, InvalidationLog.Entry entry) {
+        ServerRegistry.Heartbeat heartbeat = server.heartbeat();
+        if (heartbeat.key().isEmpty()) {
+            wake(server);
+            return;
+        }
+        HandshakeNote note = new HandshakeNote(
+                server.run(), run, entry.number(), ports.wakeup().address(), Optional.of(entry.tables()));
+        ports.wakeup().send(heartbeat.wakeup(), note.signedWith(heartbeat.key()));
+    }
+
+    private void wake(ServerRegistry.Server server) {
+        ports.wakeup().wake(server.heartbeat().wakeup());
+    }
+
+    private void inTurns(List<ServerRegistry.Server> some, Consumer<ServerRegistry.Server> call) {
+        some.stream().limit(WOKEN_AT_ONCE).forEach(call);
         if (some.size() > WOKEN_AT_ONCE) {
-            ports.loop().after(BETWEEN_WAKEUPS, () -> wake(some.subList(WOKEN_AT_ONCE, some.size())));
+            ports.loop().after(BETWEEN_WAKEUPS, () -> inTurns(some.subList(WOKEN_AT_ONCE, some.size()), call));
         }
     }
 
@@ -157,6 +190,9 @@ public final class InvalidationHandshake {
         long began = ports.loop().nanos();
         return registry.read().thenAccept(read -> {
             servers = read;
+            keys.clear();
+            read.stream().filter(it -> !it.heartbeat().key().isEmpty()).forEach(it -> keys.put(it.run(), it.heartbeat().key()));
+            answered.keySet().retainAll(keys.keySet());
             awaited = List.of();
             while (!stored.isEmpty() && stored.element().number() <= upTo && isOver(stored.element(), began)) {
                 stored.remove().waiters().forEach(waiter -> waiter.complete(null));
@@ -168,13 +204,14 @@ public final class InvalidationHandshake {
         Duration age = Duration.ofNanos(now - announcement.nanos());
         List<ServerRegistry.Server> behind = servers.stream()
                 .filter(server -> server.heartbeat().applied().getOrDefault(run, 0L) < announcement.number())
+                .filter(server -> answered.getOrDefault(server.run(), 0L) < announcement.number())
                 .toList();
         List<ServerRegistry.Server> leased = behind.stream()
                 .filter(server -> !server.leaseEndsWithin(server.still()) && !server.leaseEndsWithin(age))
                 .toList();
         awaited = leased.stream().map(ServerRegistry.Server::name).toList();
         if (age.compareTo(WAKE_AGAIN_AFTER.plus(untilWakeup(servers.size() - 1))) > 0) {
-            wake(leased);
+            inTurns(leased, this::wake);
         }
         if (awaited.isEmpty()) {
             // A dead server stays in the registry for minutes after its lease.

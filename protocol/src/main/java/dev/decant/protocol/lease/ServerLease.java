@@ -1,5 +1,6 @@
 package dev.decant.protocol.lease;
 
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.ProcessIdentity;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Event;
@@ -61,6 +62,9 @@ public final class ServerLease {
 
     public void start() {
         ports.wakeup().onWakeup(this::wake);
+        ports.wakeup().onNote(signed -> HandshakeNote.verify(signed, server -> server.equals(run) ? ports.wakeup().key() : "")
+                .filter(note -> !note.isAnswer() && heartbeats.isStarted())
+                .ifPresent(this::answerDirectly));
         heartbeats.start();
     }
 
@@ -121,6 +125,25 @@ public final class ServerLease {
         }));
     }
 
+    /** The answer says just what a heartbeat would. It renews no lease, as the server has not looked at the other logs. */
+    private void answerDirectly(HandshakeNote told) {
+        Async.detach(applyUpTo(told).thenRun(() -> ports.wakeup()
+                .send(told.answerTo(), HandshakeNote.answer(run, told.log(), appliedOf(told.log())).signedWith(ports.wakeup().key()))));
+    }
+
+    /** After a note that was lost, only the log has the tables in between. */
+    private CompletableFuture<?> applyUpTo(HandshakeNote told) {
+        long missing = told.number() - appliedOf(told.log());
+        if (missing <= 0) {
+            return Async.done();
+        }
+        return told.tables()
+                .filter(tables -> missing == 1)
+                .<CompletableFuture<?>>map(tables -> cache.loadAhead(tables)
+                        .thenAccept(ahead -> apply(told.log(), told.number(), Optional.of(tables), ahead)))
+                .orElseGet(() -> applyInvalidations(List.of()));
+    }
+
     /** The time is noted first: the lease must not outlast what the invalidation log said, however long the calls take. */
     private void renew() {
         LeaseStart noted = new LeaseStart(ports.loop(), ports.metadata());
@@ -171,7 +194,8 @@ public final class ServerLease {
                 settings.lease(),
                 ports.wakeup().address(),
                 applied,
-                ports.loop().wallMicros());
+                ports.loop().wallMicros(),
+ ports.level().hasReached(FormatLevel.V5) ? ports.wakeup().key() : "");
         return registry.beat(run, number, heartbeat).thenRun(() -> {
             if (!isInSight()) {
                 absences++;
@@ -222,7 +246,7 @@ public final class ServerLease {
                     // A later look may have ended first, and found a log that this one lacks.
                     heads.forEach(head -> before.remove(head.key()));
                     before.forEach(applied::remove);
-                    return Async.map(heads, this::applyUpTo).thenApply(all -> !withNews.isEmpty());
+                    return Async.map(heads, head -> applyUpTo(head)).thenApply(all -> !withNews.isEmpty());
                 });
     }
 

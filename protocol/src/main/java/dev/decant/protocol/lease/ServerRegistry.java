@@ -19,8 +19,9 @@ public final class ServerRegistry {
      * @param lease how long its leases are, so that no mover has to be configured to match
      * @param applied how far it has applied each log of the invalidation log
      * @param wallMicros what its clock showed, or zero from an older server. No lease rests on it
+     * @param key signs its {@link HandshakeNote}s. It is empty below format level 5
      */
-    public record Heartbeat(Duration lease, String wakeup, Map<String, Long> applied, long wallMicros) {}
+    public record Heartbeat(Duration lease, String wakeup, Map<String, Long> applied, long wallMicros, String key) {}
 
     public record Server(String run, Heartbeat heartbeat, Duration still) {
         public String name() {
@@ -51,10 +52,8 @@ public final class ServerRegistry {
                 .list(
                         heartbeat.applied().entrySet(),
                         (out, log) -> out.text(log.getKey()).number(log.getValue()));
-        return value.bytes(ByteBuffer.allocate(Long.BYTES)
-                        .putLong(heartbeat.wallMicros())
-                        .array())
-                .seal();
+        value.bytes(ByteBuffer.allocate(Long.BYTES).putLong(heartbeat.wallMicros()).array());
+        return (heartbeat.key().isEmpty() ? value : value.text(heartbeat.key())).seal();
     }
 
     CompletableFuture<Void> leave(String run, long counter) {
@@ -89,6 +88,7 @@ public final class ServerRegistry {
                 lease,
                 wakeup,
                 applied,
-                time.length == Long.BYTES ? ByteBuffer.wrap(time).getLong() : 0);
+                time.length == Long.BYTES ? ByteBuffer.wrap(time).getLong() : 0,
+ in.hasMore() ? in.text() : "");
     }
 }

@@ -1,5 +1,6 @@
 package dev.decant.protocol.lease;
 
+import java.time.Duration;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Catalog;
@@ -151,10 +152,11 @@ public final class ViewCache {
     }
 
     private boolean isInDemand(Entry entry) {
-        return entry.view.isDone()
-                && entry.usedAt.isPresent()
-                && loop.nanos() - entry.usedAt.getAsLong()
-                        < limits.inDemandFor().toNanos();
+        return entry.view.isDone() && isUsedWithin(entry, limits.inDemandFor());
+    }
+
+    private boolean isUsedWithin(Entry entry, Duration time) {
+        return entry.usedAt.isPresent() && loop.nanos() - entry.usedAt.getAsLong() < time.toNanos();
     }
 
     /** Applies an announcement. The successor is the one that {@link #loadAhead} gave for that very announcement, if any. */
@@ -171,7 +173,7 @@ public final class ViewCache {
     /** The table is loaded again later, so that a batch of moves never holds up a lease. */
     public void markStale(String table) {
         Entry entry = entries.get(table);
-        if (announcedAt.remove(table) != null || (entry != null && announcedAt.size() < limits.cachedTables())) {
+        if (announcedAt.remove(table) != null || (entry != null && isUsedWithin(entry, limits.reloadIfUsedWithin()) && announcedAt.size() < limits.cachedTables())) {
             announcedAt.put(table, loop.nanos());
         }
         if (entry == null) {

@@ -1,5 +1,9 @@
 package dev.decant.protocol.lease;
 
+import java.util.function.Consumer;
+import java.util.Optional;
+import dev.decant.protocol.level.FormatLevel;
+import dev.decant.protocol.level.ClusterLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.protocol.ProcessIdentity;
@@ -33,12 +37,14 @@ class ServerLeaseTest {
     private final List<CompletableFuture<Void>> beats = new ArrayList<>();
     private final List<CompletableFuture<List<MetadataRow>>> reads = new ArrayList<>();
     private final List<Runnable> timers = new ArrayList<>();
+    private final List<Consumer<byte[]>> noteListeners = new ArrayList<>();
+    private final List<Long> answers = new ArrayList<>();
     private final ServerLease lease;
     private Duration now = Duration.ZERO;
 
     ServerLeaseTest() {
         Outside outside = new Outside();
-        Ports ports = new Ports(outside, outside, null, null, outside, (event, subject, detail) -> {}, null);
+        Ports ports = new Ports(outside, outside, null, null, outside, (event, subject, detail) -> {}, outside);
         ProtocolLimits limits = new ProtocolLimits() {};
         lease = new ServerLease(
                 ports,
@@ -102,6 +108,43 @@ class ServerLeaseTest {
         assertThat(lease.holds()).isTrue();
     }
 
+    @Test
+    void theNextAnnouncementOfALogIsAnsweredWithoutTheCatalogAndRenewsNoLease() {
+        now = Duration.ofSeconds(9);
+        tell("s@1", 1, "key");
+        tell("s@1", 2, "key");
+        tell("s@1", 1, "key");
+        now = Duration.ofSeconds(11);
+
+        assertThat(answers).containsExactly(1L, 2L, 2L);
+        assertThat(reads).isEmpty();
+        assertThat(beats).isEmpty();
+        assertThat(lease.holds()).isFalse();
+    }
+
+    @Test
+    void afterALostNoteTheAnswerSaysOnlyWhatTheLogHasShown() {
+        tell("s@1", 2, "key");
+        assertThat(answers).isEmpty();
+
+        reads.get(0).complete(List.of());
+        assertThat(answers).containsExactly(0L);
+    }
+
+    @Test
+    void aNoteWithAnotherKeyOrForAnotherRunIsIgnored() {
+        tell("s@1", 1, "guess");
+        tell("s@0", 1, "key");
+
+        assertThat(answers).isEmpty();
+        assertThat(reads).isEmpty();
+    }
+
+    private void tell(String server, long number, String key) {
+        byte[] note = new HandshakeNote(server, "m@1", number, "m", Optional.of(List.of("t"))).signedWith(key);
+        noteListeners.forEach(it -> it.accept(note));
+    }
+
     private void atSecond(int second) {
         now = Duration.ofSeconds(second);
         List<Runnable> due = List.copyOf(timers);
@@ -114,7 +157,37 @@ class ServerLeaseTest {
         return calls.get(calls.size() - 1);
     }
 
-    private final class Outside implements ProtocolLoop, MetadataStore, WakeupChannel {
+    private final class Outside implements ProtocolLoop, MetadataStore, WakeupChannel, ClusterLevel {
+        @Override
+        public FormatLevel heard() {
+            return FormatLevel.LATEST;
+        }
+
+        @Override
+        public CompletableFuture<FormatLevel> read() {
+            return CompletableFuture.completedFuture(heard());
+        }
+
+        @Override
+        public CompletableFuture<Void> require(FormatLevel level, String what) {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public String key() {
+            return "key";
+        }
+
+        @Override
+        public void onNote(Consumer<byte[]> listener) {
+            noteListeners.add(listener);
+        }
+
+        @Override
+        public void send(String address, byte[] note) {
+            answers.add(HandshakeNote.verify(note, server -> key()).orElseThrow().number());
+        }
+
         @Override
         public long nanos() {
             return now.toNanos();

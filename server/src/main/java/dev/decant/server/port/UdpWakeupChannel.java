@@ -1,5 +1,7 @@
 package dev.decant.server.port;
 
+import java.util.function.Consumer;
+import java.util.Arrays;
 import dev.decant.protocol.port.WakeupChannel;
 import dev.decant.protocol.support.RecordCodec;
 import dev.decant.wire.process.NettyLoop;
@@ -25,7 +27,7 @@ import java.util.regex.Pattern;
 
 /**
  * A ring is one datagram. An address is {@code SECRET@IP:PORT}, and a datagram without the secret is ignored, so only
- * those who can read the catalog can make a process look at it.
+ * those who can read the catalog can make a process look at it. A note follows the same bytes in its datagram.
  */
 public final class UdpWakeupChannel implements WakeupChannel {
     private static final Pattern ADDRESS = Pattern.compile("([0-9a-f]{32})@(.+):([0-9]{1,5})");
@@ -36,15 +38,15 @@ public final class UdpWakeupChannel implements WakeupChannel {
     private static final int WRONG_BEFORE_A_REST = 50;
 
     private final List<Runnable> listeners = new ArrayList<>();
+    private final List<Consumer<byte[]>> noteListeners = new ArrayList<>();
+    private final String key = secret();
     private final byte[] ownDatagram;
     private final Channel channel;
     private final String address;
 
     /** Blocks, so not on the loop. Others reach this process at {@code host}. */
     public UdpWakeupChannel(NettyLoop loop, InetAddress host) {
-        byte[] random = new byte[16];
-        new SecureRandom().nextBytes(random);
-        String hex = HexFormat.of().formatHex(random);
+        String hex = secret();
         this.ownDatagram = datagram(hex);
         this.channel = new Bootstrap()
                 .group(loop.netty())
@@ -62,16 +64,37 @@ public final class UdpWakeupChannel implements WakeupChannel {
         return address;
     }
 
-    /** Takes only numeric hosts: looking up a name would block the loop. */
+    private static String secret() {
+        byte[] random = new byte[16];
+        new SecureRandom().nextBytes(random);
+        return HexFormat.of().formatHex(random);
+    }
+
+    @Override
+    public String key() {
+        return key;
+    }
+
+    @Override
+    public void onNote(Consumer<byte[]> listener) {
+        noteListeners.add(listener);
+    }
+
     @Override
     public void wake(String other) {
+        send(other, new byte[0]);
+    }
+
+    /** Takes only numeric hosts: looking up a name would block the loop. */
+    @Override
+    public void send(String other, byte[] note) {
         Matcher parts = ADDRESS.matcher(other);
         InetAddress host = parts.matches() ? NetUtil.createInetAddressFromIpAddressString(parts.group(2)) : null;
         if (host == null || Integer.parseInt(parts.group(3)) > 0xffff || !channel.isWritable()) {
             return;
         }
         InetSocketAddress to = new InetSocketAddress(host, Integer.parseInt(parts.group(3)));
-        channel.writeAndFlush(new DatagramPacket(Unpooled.wrappedBuffer(datagram(parts.group(1))), to));
+        channel.writeAndFlush(new DatagramPacket(Unpooled.wrappedBuffer(datagram(parts.group(1)), note), to));
     }
 
     @Override
@@ -93,8 +116,14 @@ public final class UdpWakeupChannel implements WakeupChannel {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
-            if (MessageDigest.isEqual(ownDatagram, ByteBufUtil.getBytes(packet.content()))) {
-                listeners.forEach(Runnable::run);
+            byte[] bytes = ByteBufUtil.getBytes(packet.content());
+            int noteAt = Math.min(bytes.length, ownDatagram.length);
+            if (MessageDigest.isEqual(ownDatagram, Arrays.copyOf(bytes, noteAt))) {
+                if (noteAt == bytes.length) {
+                    listeners.forEach(Runnable::run);
+                } else {
+                    noteListeners.forEach(it -> it.accept(Arrays.copyOfRange(bytes, noteAt, bytes.length)));
+                }
             } else if (++wrong == WRONG_BEFORE_A_REST) {
                 context.channel().config().setAutoRead(false);
                 loop.after(REST, () -> {

@@ -1,5 +1,6 @@
 package dev.decant.server.port;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.wire.process.NettyLoop;
@@ -30,6 +31,28 @@ class UdpWakeupChannelTest {
             wakeups.acquire();
             loop.netty().submit(() -> {}).sync();
             assertThat(wakeups.availablePermits()).isZero();
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void carriesTheLargestNoteOnlyWithTheSecretAndKeepsItsKeyOutOfItsAddress() {
+        try (NettyLoop loop = new NettyLoop(Clock.systemUTC())) {
+            UdpWakeupChannel channel = new UdpWakeupChannel(loop, InetAddress.getLoopbackAddress());
+            UdpWakeupChannel visitor = new UdpWakeupChannel(loop, InetAddress.getLoopbackAddress());
+            CompletableFuture<byte[]> first = new CompletableFuture<>();
+            channel.onNote(first::complete);
+            byte[] note = new byte[UdpWakeupChannel.MOST_NOTE_BYTES];
+            new Random(1).nextBytes(note);
+
+            loop.execute(() -> {
+                visitor.send("0".repeat(32) + channel.address().substring(32), new byte[] {1});
+                visitor.wake(channel.address());
+                visitor.send(channel.address(), note);
+            });
+
+            assertThat(first.join()).isEqualTo(note);
+            assertThat(channel.address()).doesNotContain(channel.key());
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.decant.sim.machine;
 
+import java.util.function.Consumer;
 import dev.decant.protocol.port.WakeupChannel;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,6 +15,7 @@ public final class SimulatedWakeups {
     private final SeededRandom random;
     private final DoubleSupplier loss;
     private final Map<String, Channel> channels = new HashMap<>();
+    private long installed;
 
     public SimulatedWakeups(EventQueue timeline, SeededRandom random, DoubleSupplier loss) {
         this.timeline = timeline;
@@ -30,7 +32,9 @@ public final class SimulatedWakeups {
 
     private final class Channel implements WakeupChannel {
         private final Machine machine;
+        private final String key = "key " + ++installed;
         private Runnable listener = () -> {};
+        private Consumer<byte[]> noteListener = note -> {};
 
         Channel(Machine machine) {
             this.machine = machine;
@@ -47,19 +51,38 @@ public final class SimulatedWakeups {
         }
 
         @Override
+        public String key() {
+            return key;
+        }
+
+        @Override
+        public void onNote(Consumer<byte[]> newListener) {
+            noteListener = newListener;
+        }
+
+        @Override
+        public void send(String address, byte[] note) {
+            carry(address, other -> other.noteListener.accept(note));
+        }
+
+        @Override
         public void wake(String address) {
+            carry(address, other -> other.listener.run());
+        }
+
+        private void carry(String address, Consumer<Channel> arrival) {
             if (machine.link() != Machine.Link.MUTE && !random.chance(loss.getAsDouble())) {
-                timeline.after(random.nextLong(PROMPT_NANOS), () -> sound(address));
+                timeline.after(random.nextLong(PROMPT_NANOS), () -> sound(address, arrival));
             }
             if (random.chance(loss.getAsDouble() / 4)) {
-                timeline.after(random.nextLong(LATE_NANOS), () -> sound(address));
+                timeline.after(random.nextLong(LATE_NANOS), () -> sound(address, arrival));
             }
         }
 
-        private void sound(String address) {
+        private void sound(String address, Consumer<Channel> arrival) {
             Channel other = channels.get(address);
             if (other != null && other.machine.site() == machine.site()) {
-                other.machine.accept(other.listener);
+                other.machine.accept(() -> arrival.accept(other));
             }
         }
     }

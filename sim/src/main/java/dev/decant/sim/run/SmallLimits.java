@@ -66,6 +66,12 @@ record SmallLimits(
         return heartbeat.multipliedBy(2);
     }
 
+    /** In half of the runs, servers answer handshakes directly. */
+    @Override
+    public int leastServersToTell() {
+        return roundRest.equals(ofSeconds(10)) ? 1 : Limits.super.leastServersToTell();
+    }
+
     @Override
     public Duration shortRound() {
         return ofMillis(100);
