@@ -148,9 +148,7 @@ class FeedsAndReplicasTest extends FeedSite {
     @Test
     void movesThatRaceKeepEachOthersLogs() {
         LeftLogs left = new LeftLogs(world.nodes().clientIn(0).metadata(), 1);
-        world.await(CompletableFuture.allOf(
-                left.record(7, LogVector.of(1, 5)),
-                left.record(7, LogVector.of(2, 9))));
+        world.await(CompletableFuture.allOf(left.record(7, LogVector.of(1, 5)), left.record(7, LogVector.of(2, 9))));
 
         assertThat(world.await(left.read(List.of(7L))).apply(7).logged())
                 .isEqualTo(LogVector.of(1, 5).raise(LogVector.of(2, 9)));

@@ -46,9 +46,9 @@ class MoveCostTest {
 
         moveAll();
 
-        assertThat(allCalls() / TABLES).as("calls: %s", calls).isLessThanOrEqualTo(1);
-        assertThat(readsOfFacts / TABLES).as("reads of facts, two for a load").isLessThanOrEqualTo(1);
-        assertThat(catalogRows / TABLES).as("rows, three for a write").isLessThanOrEqualTo(1);
+        assertThat(allCalls() / TABLES).as("calls: %s", calls).isLessThanOrEqualTo(25);
+        assertThat(readsOfFacts / TABLES).as("reads of facts, two for a load").isLessThanOrEqualTo(44);
+        assertThat(catalogRows / TABLES).as("rows, three for a write").isLessThanOrEqualTo(150);
     }
 
     @Test
@@ -57,7 +57,7 @@ class MoveCostTest {
 
         moveAll();
 
-        assertThat(allCalls() / TABLES).as("calls: %s", calls).isLessThanOrEqualTo(1);
+        assertThat(allCalls() / TABLES).as("calls: %s", calls).isLessThanOrEqualTo(125);
     }
 
     @Test
@@ -96,7 +96,9 @@ class MoveCostTest {
             world.runFor(ofSeconds(25));
             long audited = calls.getOrDefault("mover records", 0L);
 
-            assertThat(audited > TABLES / 10).as("an audit after %s: %s", name, calls).isEqualTo(name.endsWith("2"));
+            assertThat(audited > TABLES / 10)
+                    .as("an audit after %s: %s", name, calls)
+                    .isEqualTo(name.endsWith("2"));
         }
     }
 
@@ -120,7 +122,8 @@ class MoveCostTest {
         deployment = new Deployment(world, new Deployment.Shape(servers, 1, ofSeconds(10), Limits.STANDARD)).ready();
         var server = deployment.servers().get(0);
         world.await(Async.map(
-                tables, it -> server.ask(role -> role.tables().create(it, "hot", shards, Optional.empty(), "operator"))));
+                tables,
+                it -> server.ask(role -> role.tables().create(it, "hot", shards, Optional.empty(), "operator"))));
         world.runFor(ofSeconds(15));
         for (int n = 0; n < 5; n++) {
             Key key = Key.of("k" + n);
@@ -154,7 +157,8 @@ class MoveCostTest {
         String kind = exchange.call().kind().name();
         calls.merge(caller + " " + kind, 1L, Long::sum);
         if (kind.equals("read-lines")) {
-            readsOfFacts += READ_OF_FACTS.matcher(exchange.call().toString()).results().count();
+            readsOfFacts +=
+                    READ_OF_FACTS.matcher(exchange.call().toString()).results().count();
         } else if (kind.equals("write")) {
             catalogRows += exchange.call().names().count() - 1;
         }

@@ -1,7 +1,5 @@
 package dev.decant.mover.groups;
 
-import dev.decant.store.format.LogVector;
-import dev.decant.protocol.support.SharedRounds;
 import dev.decant.mover.catalog.Cohorts;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.StorageOwners.Owner;
@@ -22,8 +20,10 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.SharedRounds;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.quorum.GroupLogs;
 import dev.decant.store.transfer.Barriers;
@@ -70,7 +70,7 @@ public final class GroupSteps implements StepWork {
             LostShards lost,
             Pacer moves,
             Pacer handovers,
- Cohorts cohorts) {
+            Cohorts cohorts) {
         this.ports = ports;
         this.settings = settings;
         this.copies = copies;
@@ -79,7 +79,8 @@ public final class GroupSteps implements StepWork {
         this.moves = moves;
         this.handovers = handovers;
         this.cohorts = cohorts;
-        this.leftLogs = new SharedRounds<>(Integer.MAX_VALUE, ports.loop()::whenFree, (group, all) -> recordLeftLogs(group));
+        this.leftLogs =
+                new SharedRounds<>(Integer.MAX_VALUE, ports.loop()::whenFree, (group, all) -> recordLeftLogs(group));
         this.collection = new MarkerCollection(ports, settings, copies, barriers, lost);
     }
 
@@ -243,8 +244,9 @@ public final class GroupSteps implements StepWork {
                                 ? requireMarkers(task, incarnation)
                                         .thenCompose(kept -> copies.fill(task, source.get(), target, rank))
                                 : CompletableFuture.completedFuture(CopyTotals.NONE))
-                        .thenCompose(
-                                tally -> (task.order().terms().priority() > 0 ? Async.done() : cohorts.next()).thenCompose(gathered -> carry(task, incarnation, moves, rank)).thenApply(carried -> tally)));
+                        .thenCompose(tally -> (task.order().terms().priority() > 0 ? Async.done() : cohorts.next())
+                                .thenCompose(gathered -> carry(task, incarnation, moves, rank))
+                                .thenApply(carried -> tally)));
     }
 
     private CompletableFuture<Void> requireMarkers(MoveTask task, TableIncarnation incarnation) {
@@ -288,12 +290,16 @@ public final class GroupSteps implements StepWork {
 
     /** Only what two replicas have, or one lost disk would expire feeds. */
     private CompletableFuture<Void> recordLeftLogs(MoveTask task, Storage source) {
-        Departures departures = new Departures(ports.metadata(), settings.limits().partitionPageLines());
+        Departures departures =
+                new Departures(ports.metadata(), settings.limits().partitionPageLines());
         return Async.forEach(
                 Shard.allOf(source).stream().map(Shard::group).distinct().toList(),
                 GROUPS_AT_ONCE,
                 group -> leftLogs.join(group, group)
-                        .thenCompose(logged -> logged.isEmpty() ? Async.done() : departures.record(group, task.table(), task.order().moveId(), logged)));
+                        .thenCompose(logged -> logged.isEmpty()
+                                ? Async.done()
+                                : departures.record(
+                                        group, task.table(), task.order().moveId(), logged)));
     }
 
     /** All tables that leave a group at about the same time share this. */
@@ -302,7 +308,8 @@ public final class GroupSteps implements StepWork {
         return new GroupLogs(store.loop(), store.quorums(), store.limits())
                 .readable(group, 0)
                 .thenApply(marks -> marks.body().vector())
-                .thenCompose(logged -> new LeftLogs(ports.metadata(), settings.limits().partitionPageLines())
+                .thenCompose(logged -> new LeftLogs(
+                                ports.metadata(), settings.limits().partitionPageLines())
                         .record(group, logged)
                         .thenApply(recorded -> logged));
     }

@@ -269,7 +269,9 @@ final class BatchDriver {
         return IntStream.range(0, moving.size())
                 .filter(i -> isPassedOver(moving.get(i))
                         ? (i + now) % turns == 0
-                        : i < WATCHED_CLOSELY || isLarge(moving.get(i)) || (moving.get(i).move().line() + now) % smallTurns == 0)
+                        : i < WATCHED_CLOSELY
+                                || isLarge(moving.get(i))
+                                || (moving.get(i).move().line() + now) % smallTurns == 0)
                 .mapToObj(moving::get)
                 .toList();
     }

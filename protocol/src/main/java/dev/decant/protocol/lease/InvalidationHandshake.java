@@ -1,8 +1,5 @@
 package dev.decant.protocol.lease;
 
-import java.util.function.Consumer;
-import java.util.Optional;
-import java.util.HashMap;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
@@ -12,11 +9,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
@@ -58,7 +58,7 @@ public final class InvalidationHandshake {
     private final Deque<Unsent> unsent = new ArrayDeque<>(1);
     private final Deque<Stored> stored = new ArrayDeque<>();
     private List<ServerRegistry.Server> servers = List.of();
-    
+
     /** By server, its key, and the last announcement that it has answered directly. */
     private final Map<String, String> keys = new HashMap<>();
 
@@ -191,7 +191,9 @@ public final class InvalidationHandshake {
         return registry.read().thenAccept(read -> {
             servers = read;
             keys.clear();
-            read.stream().filter(it -> !it.heartbeat().key().isEmpty()).forEach(it -> keys.put(it.run(), it.heartbeat().key()));
+            read.stream()
+                    .filter(it -> !it.heartbeat().key().isEmpty())
+                    .forEach(it -> keys.put(it.run(), it.heartbeat().key()));
             answered.keySet().retainAll(keys.keySet());
             awaited = List.of();
             while (!stored.isEmpty() && stored.element().number() <= upTo && isOver(stored.element(), began)) {

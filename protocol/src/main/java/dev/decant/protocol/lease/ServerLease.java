@@ -1,8 +1,8 @@
 package dev.decant.protocol.lease;
 
-import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.ProcessIdentity;
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
@@ -62,9 +62,12 @@ public final class ServerLease {
 
     public void start() {
         ports.wakeup().onWakeup(this::wake);
-        ports.wakeup().onNote(signed -> HandshakeNote.verify(signed, server -> server.equals(run) ? ports.wakeup().key() : "")
-                .filter(note -> !note.isAnswer() && heartbeats.isStarted())
-                .ifPresent(this::answerDirectly));
+        ports.wakeup()
+                .onNote(signed -> HandshakeNote.verify(
+                                signed,
+                                server -> server.equals(run) ? ports.wakeup().key() : "")
+                        .filter(note -> !note.isAnswer() && heartbeats.isStarted())
+                        .ifPresent(this::answerDirectly));
         heartbeats.start();
     }
 
@@ -127,8 +130,12 @@ public final class ServerLease {
 
     /** The answer says just what a heartbeat would. It renews no lease, as the server has not looked at the other logs. */
     private void answerDirectly(HandshakeNote told) {
-        Async.detach(applyUpTo(told).thenRun(() -> ports.wakeup()
-                .send(told.answerTo(), HandshakeNote.answer(run, told.log(), appliedOf(told.log())).signedWith(ports.wakeup().key()))));
+        Async.detach(applyUpTo(told)
+                .thenRun(() -> ports.wakeup()
+                        .send(
+                                told.answerTo(),
+                                HandshakeNote.answer(run, told.log(), appliedOf(told.log()))
+                                        .signedWith(ports.wakeup().key()))));
     }
 
     /** After a note that was lost, only the log has the tables in between. */
@@ -195,7 +202,7 @@ public final class ServerLease {
                 ports.wakeup().address(),
                 applied,
                 ports.loop().wallMicros(),
- ports.level().hasReached(FormatLevel.V5) ? ports.wakeup().key() : "");
+                ports.level().hasReached(FormatLevel.V5) ? ports.wakeup().key() : "");
         return registry.beat(run, number, heartbeat).thenRun(() -> {
             if (!isInSight()) {
                 absences++;

@@ -52,7 +52,8 @@ public final class ServerRegistry {
                 .list(
                         heartbeat.applied().entrySet(),
                         (out, log) -> out.text(log.getKey()).number(log.getValue()));
-        value.bytes(ByteBuffer.allocate(Long.BYTES).putLong(heartbeat.wallMicros()).array());
+        value.bytes(
+                ByteBuffer.allocate(Long.BYTES).putLong(heartbeat.wallMicros()).array());
         return (heartbeat.key().isEmpty() ? value : value.text(heartbeat.key())).seal();
     }
 
@@ -89,6 +90,6 @@ public final class ServerRegistry {
                 wakeup,
                 applied,
                 time.length == Long.BYTES ? ByteBuffer.wrap(time).getLong() : 0,
- in.hasMore() ? in.text() : "");
+                in.hasMore() ? in.text() : "");
     }
 }

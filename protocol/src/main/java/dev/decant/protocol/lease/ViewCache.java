@@ -1,6 +1,5 @@
 package dev.decant.protocol.lease;
 
-import java.time.Duration;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Catalog;
@@ -14,6 +13,7 @@ import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -173,7 +173,10 @@ public final class ViewCache {
     /** The table is loaded again later, so that a batch of moves never holds up a lease. */
     public void markStale(String table) {
         Entry entry = entries.get(table);
-        if (announcedAt.remove(table) != null || (entry != null && isUsedWithin(entry, limits.reloadIfUsedWithin()) && announcedAt.size() < limits.cachedTables())) {
+        if (announcedAt.remove(table) != null
+                || (entry != null
+                        && isUsedWithin(entry, limits.reloadIfUsedWithin())
+                        && announcedAt.size() < limits.cachedTables())) {
             announcedAt.put(table, loop.nanos());
         }
         if (entry == null) {

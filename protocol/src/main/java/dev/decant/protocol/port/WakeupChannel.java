@@ -1,6 +1,7 @@
 package dev.decant.protocol.port;
 
 import java.util.function.Consumer;
+
 /** Tells a process of the same site to look now instead of at its next poll. A wakeup may be lost, late or repeated. */
 public interface WakeupChannel {
     /** So much fits one packet of any network. */

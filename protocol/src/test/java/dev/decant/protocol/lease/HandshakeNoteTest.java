@@ -16,8 +16,10 @@ class HandshakeNoteTest {
 
     @Test
     void onlyItsServersKeyVerifiesANote() {
-        assertThat(HandshakeNote.verify(NOTE.signedWith("key"), server -> "key")).contains(NOTE);
-        assertThat(HandshakeNote.verify(NOTE.signedWith("other"), server -> "key")).isEmpty();
+        assertThat(HandshakeNote.verify(NOTE.signedWith("key"), server -> "key"))
+                .contains(NOTE);
+        assertThat(HandshakeNote.verify(NOTE.signedWith("other"), server -> "key"))
+                .isEmpty();
         assertThat(HandshakeNote.verify(NOTE.signedWith(""), server -> "")).isEmpty();
     }
 
@@ -46,7 +48,8 @@ class HandshakeNoteTest {
 
     @Test
     void tablesThatDoNotFitAPacketAreAllLeftOut() {
-        byte[] signed = noteOf(IntStream.range(0, 500).mapToObj(n -> "table-" + n).toList())
+        byte[] signed = noteOf(
+                        IntStream.range(0, 500).mapToObj(n -> "table-" + n).toList())
                 .signedWith("key");
 
         assertThat(signed.length).isLessThan(WakeupChannel.MOST_NOTE_BYTES);

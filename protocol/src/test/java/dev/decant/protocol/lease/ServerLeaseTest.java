@@ -1,14 +1,12 @@
 package dev.decant.protocol.lease;
 
-import java.util.function.Consumer;
-import java.util.Optional;
-import dev.decant.protocol.level.FormatLevel;
-import dev.decant.protocol.level.ClusterLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.protocol.ProcessIdentity;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.level.ClusterLevel;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
@@ -18,8 +16,10 @@ import dev.decant.protocol.port.WakeupChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -185,7 +185,8 @@ class ServerLeaseTest {
 
         @Override
         public void send(String address, byte[] note) {
-            answers.add(HandshakeNote.verify(note, server -> key()).orElseThrow().number());
+            answers.add(
+                    HandshakeNote.verify(note, server -> key()).orElseThrow().number());
         }
 
         @Override

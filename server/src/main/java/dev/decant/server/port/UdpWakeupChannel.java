@@ -1,7 +1,5 @@
 package dev.decant.server.port;
 
-import java.util.function.Consumer;
-import java.util.Arrays;
 import dev.decant.protocol.port.WakeupChannel;
 import dev.decant.protocol.support.RecordCodec;
 import dev.decant.wire.process.NettyLoop;
@@ -20,8 +18,10 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

@@ -1,9 +1,9 @@
 package dev.decant.sim.machine;
 
-import java.util.function.Consumer;
 import dev.decant.protocol.port.WakeupChannel;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 
 /** Datagrams between the processes of a site, which may be lost, late or repeated. */

@@ -48,7 +48,8 @@ class BundlesTest {
     private final TestLoop time = new TestLoop(1);
     private final ProtocolLoop loop = time.of(() -> true);
     private final List<Integer> codesOnTheWire = new ArrayList<>();
-    private final Bundles bundles = new Bundles(loop, new Gathering(loop), new Peers(this::carry, "east", Optional::empty));
+    private final Bundles bundles =
+            new Bundles(loop, new Gathering(loop), new Peers(this::carry, "east", Optional::empty));
     private Handlers node = startNode();
     private int served;
 
@@ -102,8 +103,8 @@ class BundlesTest {
     void anyRequestsAreServedOnceAndGetTheirOwnAnswers() {
         Random random = new Random(1);
         for (int round = 0; round < 50; round++) {
-            long[] millis =
-                    random.longs(1 + random.nextInt(300), 0, 1 + random.nextInt(400)).toArray();
+            long[] millis = random.longs(1 + random.nextInt(300), 0, 1 + random.nextInt(400))
+                    .toArray();
             served = 0;
 
             List<CompletableFuture<Answer<Wait>>> calls = call(millis);
@@ -123,7 +124,8 @@ class BundlesTest {
     }
 
     private static String failureOf(CompletableFuture<?> call) {
-        return call.handle((answer, failure) -> Async.cause(failure).getMessage()).getNow("no failure yet");
+        return call.handle((answer, failure) -> Async.cause(failure).getMessage())
+                .getNow("no failure yet");
     }
 
     private Handlers startNode() {

@@ -1,22 +1,22 @@
 package dev.decant.wire.process;
 
-import io.netty.channel.socket.nio.NioDatagramChannel;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.bootstrap.Bootstrap;
-import java.net.SocketAddress;
-import java.net.InetAddress;
-import java.net.DatagramPacket;
-import java.net.DatagramSocket;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.SocketAddress;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +56,6 @@ class NettyLoopTest {
                 List.of("first", "second").forEach(it -> loop.whenFree(() -> order.add(it)));
                 loop.whenFree(again[0]);
                 loop.whenFree(() -> begun.complete(null));
-                
             });
             begun.join();
             client.send(new DatagramPacket(new byte[1], 1, port));
@@ -76,7 +75,7 @@ class NettyLoopTest {
             for (Executor way : List.<Executor>of(
                     loop,
                     loop::whenFree,
- task -> loop.after(soon, task),
+                    task -> loop.after(soon, task),
                     task -> loop.within(soon, task),
                     task -> loop.inStep(soon, task),
                     task -> loop.atNext(soon, task),
