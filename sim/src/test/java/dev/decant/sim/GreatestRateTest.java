@@ -64,6 +64,9 @@ class GreatestRateTest {
             }
             return false;
         });
+        world.nodes().network().files().intercept((receiver, fetched) -> {
+            sent[0] += receiver.toString().equals("east-cold1") ? fetched.remaining() : 0;
+        });
         moveAtTheRate(List.of("t"));
         long all = (long) DOCUMENTS * DOCUMENT.length;
         // A quarter of the load, which has half of the time: the verification has the rest.

@@ -13,6 +13,6 @@ public interface ChunkCopier {
     /** Whether it fills the target, and does not only compare. */
     boolean copies();
 
-    /** Covers the start of the range, about {@code reach} bytes of it. */
-    CompletableFuture<Chunk> next(HashRange rest, long reach, WorkPriority priority);
+    /** Covers the start of the range, about {@code reach} bytes of it. Unless a greatest rate applies, it may cover far more if that is cheap. */
+    CompletableFuture<Chunk> next(HashRange rest, long reach, boolean isCapped, WorkPriority priority);
 }

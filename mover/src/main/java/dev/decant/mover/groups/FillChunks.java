@@ -13,6 +13,7 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.transfer.TransferCalls;
@@ -32,6 +33,10 @@ import java.util.function.Supplier;
 /** The chunks of a fill's two passes. One replica of the source loads a range, and another verifies it. */
 public final class FillChunks {
     private static final int MOST_CUTS = 4096;
+    private static final int VERIFIER = 1;
+
+    /** Each verification by the log reads all that the shard has logged since its load, so it takes many chunks at once. */
+    private static final int CHUNKS_BY_LOG = 32;
 
     private record Prefix(String label, String from, String to, long hash) {
         Prefix(RangePass pass, long hash) {
@@ -74,14 +79,14 @@ public final class FillChunks {
             }
 
             @Override
-            public CompletableFuture<Chunk> next(HashRange rest, long reach, WorkPriority wanted) {
+            public CompletableFuture<Chunk> next(HashRange rest, long reach, boolean isCapped, WorkPriority wanted) {
                 WorkPriority priority = wanted == WorkPriority.OUTRANKED
                                 && !replicas.store().level().hasReached(FormatLevel.V5)
                         ? WorkPriority.MOVE
                         : wanted;
                 Supplier<CompletableFuture<Chunk>> chunk = () -> replicas.baselines()
                         .of(pass)
-                        .thenCompose(sieves -> send(pass, sieves, copies(), rest, reach, priority));
+                        .thenCompose(sieves -> send(pass, sieves, copies(), rest, reach, isCapped, priority));
                 return copies() && reach > reach(true)
                         ? largeLoads
                                 .computeIfAbsent(
@@ -100,6 +105,7 @@ public final class FillChunks {
             boolean loads,
             HashRange rest,
             long reach,
+            boolean isCapped,
             WorkPriority priority) {
         Shard from = Shard.of(pass.from(), rest.from());
         Shard to = Shard.of(pass.to(), rest.from());
@@ -110,9 +116,12 @@ public final class FillChunks {
         Optional<WorkPriority> pace = Optional.of(loads ? priority : priority.onceBegun());
         // Two replicas share a large load, as it is the dearest part of a move. The third verifies.
         int loader = reach > settings.limits().firstChunkBytes() && chunk % 2 == 0 ? 2 : 0;
-        int turn = Math.floorMod(pass.to().id().hashCode(), Group.FULL_SEATS)
-                + pass.to().runOf(rest.from())
-                + (loads ? loader : 1);
+        int firstTurn = Math.floorMod(pass.to().id().hashCode(), Group.FULL_SEATS)
+                + pass.to().runOf(rest.from());
+        int turn = firstTurn + (loads ? loader : VERIFIER);
+        CompletableFuture<Optional<Holder>> verifier = loads
+                ? replicas.likelyReader(from, firstTurn + VERIFIER)
+                : CompletableFuture.completedFuture(Optional.empty());
         CompletableFuture<Optional<Baseline>> baseline =
                 loads ? baselineOf(pass, from) : CompletableFuture.completedFuture(Optional.empty());
         return replicas.group(to.group())
@@ -121,9 +130,9 @@ public final class FillChunks {
                         .usedBy(to.group(), replicas.site())
                         .thenApply(holders ->
                                 new Receivers(to, holders, group.quorum(), 0, replicas.silentAmong(holders, to))))
-                .thenCombine(
-                        baseline,
-                        (receivers, stable) -> new Send(
+                .thenCompose(receivers -> baseline.thenCombine(
+                        verifier,
+                        (stable, second) -> new Send(
                                 from,
                                 receivers,
                                 range,
@@ -133,7 +142,9 @@ public final class FillChunks {
                                 pace,
                                 sieves.of(from),
                                 chunk,
-                                Optional.of(start)))
+                                Optional.of(start),
+                                second,
+                                isCapped ? 0 : CHUNKS_BY_LOG * settings.limits().chunkBytes())))
                 .thenCompose(send -> order(send, turn, sieves.termsOf(from)))
                 .thenApply(sent -> {
                     cuts.remove(first);

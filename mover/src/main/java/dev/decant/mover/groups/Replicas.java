@@ -152,15 +152,16 @@ public final class Replicas {
                 .read(storage, new Key(shard.range().from(), "proof"));
     }
 
-    private CompletableFuture<Outcome> atFirstOf(
-            List<ReplicaId> preferred,
-            Shard shard,
-            int turn,
-            Function<Holder, CompletableFuture<Outcome>> errand,
-            BooleanSupplier wanted) {
+    /** The replica that {@link #atReader} would now ask first. */
+    CompletableFuture<Optional<Holder>> likelyReader(Shard shard, int turn) {
+        return readersOf(List.of(), shard, turn)
+                .thenApply(holders -> holders.stream().findFirst());
+    }
+
+    private CompletableFuture<List<Holder>> readersOf(List<ReplicaId> preferred, Shard shard, int turn) {
         return group(shard.group())
                 .thenCompose(group -> store.directory().usedBy(group.id(), site()))
-                .thenCompose(holders -> {
+                .thenApply(holders -> {
                     askSilent(holders, shard);
                     Collections.rotate(holders, turn);
                     long now = store.loop().nanos();
@@ -169,18 +170,29 @@ public final class Replicas {
                             .thenComparing(it -> !preferred.contains(it.id()) || keepsFailing(it))
                             .thenComparingLong(it ->
                                     failedAt.containsKey(it.id()) ? failedAt.get(it.id()) - now : Long.MIN_VALUE));
-                    return atFirstWithRoom(
-                            holders,
-                            preferred,
-                            shard,
-                            reader -> errand.apply(reader).whenComplete((outcome, failure) -> {
-                                if (failure != null && wanted.getAsBoolean()) {
-                                    noteFailure(reader.id(), preferred);
-                                } else if (failure == null) {
-                                    failingSince.remove(reader.id());
-                                }
-                            }));
+                    return holders;
                 });
+    }
+
+    private CompletableFuture<Outcome> atFirstOf(
+            List<ReplicaId> preferred,
+            Shard shard,
+            int turn,
+            Function<Holder, CompletableFuture<Outcome>> errand,
+            BooleanSupplier wanted) {
+        return readersOf(preferred, shard, turn).thenCompose(holders -> {
+            return atFirstWithRoom(
+                    holders,
+                    preferred,
+                    shard,
+                    reader -> errand.apply(reader).whenComplete((outcome, failure) -> {
+                        if (failure != null && wanted.getAsBoolean()) {
+                            noteFailure(reader.id(), preferred);
+                        } else if (failure == null) {
+                            failingSince.remove(reader.id());
+                        }
+                    }));
+        });
     }
 
     /** A full replica cannot take what its neighbours have, and clients may be waiting to leave it. So the next is asked at once. */

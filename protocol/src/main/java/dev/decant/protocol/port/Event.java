@@ -25,6 +25,9 @@ public enum Event {
     SHARD_COMPARED,
     FILL_COPIED,
     FILE_BUILT_AGAIN,
+    PIECES_VERIFIED_BY_LOG,
+    /** Pieces of a fill that could have been verified by the log are verified by full digests instead. */
+    PIECES_DOUBTED,
     REPLICA_CLONED,
     /** The backstop has found rows that no log or fill had brought. */
     REPLICAS_DIFFERED,

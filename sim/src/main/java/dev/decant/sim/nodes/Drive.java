@@ -13,9 +13,11 @@ import dev.decant.store.port.Remains;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -97,6 +99,8 @@ public final class Drive {
     long folderBytes;
 
     private long slowNanos;
+    private final Set<FileMishap> mishaps = EnumSet.noneOf(FileMishap.class);
+    int filesReadBack;
 
     public Drive(Backend backend, String name, Watcher watcher) {
         this.backend = backend;
@@ -106,6 +110,21 @@ public final class Drive {
 
     public List<Folder> folders() {
         return List.copyOf(folders.values());
+    }
+
+    /** While it lasts, it befalls every file. */
+    public void suffer(FileMishap mishap, boolean lasts) {
+        if (lasts) {
+            mishaps.add(mishap);
+        } else {
+            mishaps.remove(mishap);
+        }
+    }
+
+    boolean has(FileMishap mishap) {
+        return mishaps.contains(mishap)
+                || (mishap.isUsual()
+                        && backend.random().chance(backend.faultRates().failures()));
     }
 
     public boolean isFull() {

@@ -5,6 +5,7 @@ import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskBatch;
 import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.DiskSnapshot;
+import dev.decant.store.port.FileImages;
 import dev.decant.store.port.StoreLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -141,7 +142,15 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public FileImages images() {
+        return new FaultyImages(Disk.super.images(), drive);
+    }
+
+    @Override
     public CompletableFuture<Void> ingest(List<StagedFile> files) {
+        if (drive.has(FileMishap.INGEST_LOST)) {
+            return write(new DiskBatch());
+        }
         List<Entry> all = files.stream()
                 .map(file -> ((File) file).entries)
                 .flatMap(List::stream)

@@ -138,7 +138,9 @@ class BusyTablesTest {
                 Optional.of(WorkPriority.REPAIR),
                 Optional.empty(),
                 0,
-                Optional.empty());
+                Optional.empty(),
+                Optional.empty(),
+                0);
 
         CompletableFuture<?> sent = new Errands(client.quorums().patient(), client.limits())
                 .run(holders.get(0), TransferCalls.SEND, send, () -> true);

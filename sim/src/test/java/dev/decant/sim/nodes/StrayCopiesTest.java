@@ -141,6 +141,7 @@ class StrayCopiesTest {
                         shard.range(),
                         Lineage.NONE,
                         Optional.empty(),
+                        Optional.empty(),
                         Optional.empty()));
         store.world().runFor(ofSeconds(10));
         return shard;

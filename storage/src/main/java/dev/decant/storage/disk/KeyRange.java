@@ -37,15 +37,8 @@ record KeyRange(Column column, byte[] from, byte[] to) {
     /** A row's storage, its kind and its hash. */
     private static final int BYTES_UP_TO_KEY = 25;
 
-    private static final int KEY_BYTES = 4 << 10;
-    private static final int VALUE_BYTES = 20 << 10;
-
     /** Reading each block by itself takes eight times the calls. */
-    private static final long READAHEAD_BYTES = 256 << 10;
-
-    /** For a thread's scans in place. A larger key or value gets an array. */
-    private static final ThreadLocal<ByteBuffer> BUFFER =
-            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(KEY_BYTES + VALUE_BYTES));
+    static final long READAHEAD_BYTES = 256 << 10;
 
     boolean isEmpty() {
         return Arrays.compareUnsigned(from, to) >= 0;
@@ -73,11 +66,12 @@ record KeyRange(Column column, byte[] from, byte[] to) {
     }
 
     void scanInPlace(Database database, Snapshot snapshot, BiPredicate<ByteBuffer, ByteBuffer> visitor) {
-        ByteBuffer key = BUFFER.get().slice(0, KEY_BYTES);
-        ByteBuffer value = BUFFER.get().slice(KEY_BYTES, VALUE_BYTES);
+        EntryBuffers buffers = EntryBuffers.ofThisThread();
+        ByteBuffer key = buffers.key();
+        ByteBuffer value = buffers.value();
         Predicate<RocksIterator> show = rows -> visitor.test(
-                rows.key(key.clear()) <= KEY_BYTES ? key : ByteBuffer.wrap(rows.key()),
-                rows.value(value.clear()) <= VALUE_BYTES ? value : ByteBuffer.wrap(rows.value()));
+                buffers.fitsKey(rows.key(key.clear())) ? key : ByteBuffer.wrap(rows.key()),
+                buffers.fitsValue(rows.value(value.clear())) ? value : ByteBuffer.wrap(rows.value()));
         // Most scans end after a few rows. So only one that has gone on for long reads ahead, and for that it begins
         // anew.
         AtomicReference<byte[]> rest = new AtomicReference<>();

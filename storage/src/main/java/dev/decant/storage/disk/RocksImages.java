@@ -17,6 +17,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.EnvOptions;
@@ -48,14 +50,21 @@ record RocksImages(Database database, Staging staging) implements FileImages {
 
     /** One that was damaged in its builder's memory would else damage all three replicas at once. */
     @Override
-    public Disk.StagedFile stage(Image image, byte[] from, byte[] to) {
+    public Disk.StagedFile stage(
+            Image image, byte[] from, byte[] to, Optional<BiConsumer<ByteBuffer, ByteBuffer>> reader) {
         return staging.stage(image, file -> {
             if (!refusing(() -> hasNoSequenceNumber(file))) {
                 throw new Unavailable("a file of a copy is damaged");
             }
-            if (!refusing(() -> read(file, entries -> isWithin(entries, from, to)))) {
-                throw new Unavailable("a file has other keys than it should");
-            }
+            refusing(() -> read(file, entries -> {
+                if (!isWithin(entries, from, to)) {
+                    throw new Unavailable("a file has other keys than it should");
+                }
+                if (reader.isPresent()) {
+                    showAll(entries, reader.get());
+                }
+                return true;
+            }));
         });
     }
 
@@ -66,6 +75,21 @@ record RocksImages(Database database, Staging staging) implements FileImages {
             String tail = new String(in.readAllBytes(), StandardCharsets.ISO_8859_1);
             return tail.lastIndexOf(SEQUENCE_PROPERTY) == tail.lastIndexOf(SEQUENCE_PROPERTY + "\0".repeat(Long.BYTES));
         }
+    }
+
+    private static void showAll(SstFileReaderIterator entries, BiConsumer<ByteBuffer, ByteBuffer> reader)
+            throws RocksDBException {
+        EntryBuffers buffers = EntryBuffers.ofThisThread();
+        for (entries.seekToFirst(); entries.isValid(); entries.next()) {
+            reader.accept(
+                    buffers.fitsKey(entries.key(buffers.key().clear()))
+                            ? buffers.key()
+                            : ByteBuffer.wrap(entries.key()),
+                    buffers.fitsValue(entries.value(buffers.value().clear()))
+                            ? buffers.value()
+                            : ByteBuffer.wrap(entries.value()));
+        }
+        entries.status();
     }
 
     private static boolean isWithin(SstFileReaderIterator entries, byte[] from, byte[] to) {
@@ -109,6 +133,7 @@ record RocksImages(Database database, Staging staging) implements FileImages {
                         .setCacheIndexAndFilterBlocks(true)
                         .setFilterPolicy(filter)));
                 ReadOptions plain = new ReadOptions()) {
+            plain.setFillCache(false).setReadaheadSize(KeyRange.READAHEAD_BYTES);
             reader.open(file.toString());
             reader.verifyChecksum();
             try (SstFileReaderIterator entries = reader.newIterator(plain)) {

@@ -2,6 +2,8 @@ package dev.decant.store.port;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /**
  * Files for {@link Disk.Column#ROWS} as bytes, so that one replica can build what several ingest. An {@link Image} is such a
@@ -24,7 +26,15 @@ public interface FileImages {
     Builder builder(boolean cold);
 
     /** Like {@link Disk#stage}. It refuses an image with a key below {@code from}, or not below {@code to}. */
-    Disk.StagedFile stage(Image image, byte[] from, byte[] to);
+    default Disk.StagedFile stage(Image image, byte[] from, byte[] to) {
+        return stage(image, from, to, Optional.empty());
+    }
+
+    /**
+     * @param reader is shown every entry of the staged file, as by {@link DiskSnapshot#scanInPlace}. It may refuse the file with
+     *     {@code Unavailable}
+     */
+    Disk.StagedFile stage(Image image, byte[] from, byte[] to, Optional<BiConsumer<ByteBuffer, ByteBuffer>> reader);
 
     List<Disk.Entry> entriesOf(Image image);
 

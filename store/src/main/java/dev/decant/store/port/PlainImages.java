@@ -7,8 +7,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.zip.CRC32C;
 
-/** For a disk whose files have no form of their own: an image just lists the entries. */
+/** For a disk whose files have no form of their own: an image just lists the entries, and ends in its checksum. */
 record PlainImages(Disk disk) implements FileImages {
     record Listed(@Tag(1) byte[] key, @Tag(2) byte[] value) {}
 
@@ -26,7 +29,12 @@ record PlainImages(Disk disk) implements FileImages {
 
             @Override
             public Image finish() {
-                return Image.of(List.of(Tagged.encode(new Listing(entries))));
+                byte[] listing = Tagged.encode(new Listing(entries));
+                return Image.of(List.of(
+                        listing,
+                        ByteBuffer.allocate(Integer.BYTES)
+                                .putInt(checksumOf(ByteBuffer.wrap(listing)))
+                                .array()));
             }
 
             @Override
@@ -35,21 +43,34 @@ record PlainImages(Disk disk) implements FileImages {
     }
 
     @Override
-    public Disk.StagedFile stage(Image image, byte[] from, byte[] to) {
+    public Disk.StagedFile stage(
+            Image image, byte[] from, byte[] to, Optional<BiConsumer<ByteBuffer, ByteBuffer>> reader) {
         List<Disk.Entry> entries = entriesOf(image);
         if (entries.stream()
                 .anyMatch(it ->
                         Arrays.compareUnsigned(it.key(), from) < 0 || Arrays.compareUnsigned(it.key(), to) >= 0)) {
             throw new Unavailable("a file has other keys than it should");
         }
+        reader.ifPresent(it ->
+                entries.forEach(entry -> it.accept(ByteBuffer.wrap(entry.key()), ByteBuffer.wrap(entry.value()))));
         return disk.stage(entries);
+    }
+
+    private static int checksumOf(ByteBuffer bytes) {
+        CRC32C sum = new CRC32C();
+        sum.update(bytes);
+        return (int) sum.getValue();
     }
 
     @Override
     public List<Disk.Entry> entriesOf(Image image) {
         ByteBuffer all = ByteBuffer.allocate((int) image.bytes());
         image.read(0, all);
-        return Tagged.decode(Listing.class, all.flip()).entries.stream()
+        ByteBuffer listing = all.slice(0, all.capacity() - Integer.BYTES);
+        if (checksumOf(listing.duplicate()) != all.getInt(listing.capacity())) {
+            throw new Unavailable("a file of a copy is damaged");
+        }
+        return Tagged.decode(Listing.class, listing).entries.stream()
                 .map(it -> new Disk.Entry(it.key, it.value))
                 .toList();
     }

@@ -81,6 +81,16 @@ public interface StoreLimits {
         return 32;
     }
 
+    /** What a node remembers of the pieces that it will verify by its logs: one for each piece, and for each key or leaf to be mended. */
+    default int comparedKeys() {
+        return 1 << 17;
+    }
+
+    /** How long the first receiver may have a piece to itself, before the next reads it back too. */
+    default Duration readersTurn() {
+        return Duration.ofSeconds(2);
+    }
+
     /** In one page of a replica's inventory. */
     default int inventoryShards() {
         return 4096;

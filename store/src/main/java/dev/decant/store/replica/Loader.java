@@ -2,6 +2,7 @@ package dev.decant.store.replica;
 
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.StoreLimits;
@@ -54,12 +55,13 @@ final class Loader {
         return Async.call(load).whenComplete((loaded, failure) -> share.close());
     }
 
-    CompletableFuture<Void> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace) {
+    CompletableFuture<List<Row>> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace) {
         return withRoom(parcel.bytes(), pace, () -> {
                     lastLoaded.put(shard, core.nanos());
                     return new ParcelLoad(core, workers, watching, shard, parcel, pace).run();
                 })
-                .thenCompose(left -> left.isEmpty() ? Async.done() : load(List.of(new Piece(shard, left)), pace));
+                .thenCompose(left -> (left.isEmpty() ? Async.done() : load(List.of(new Piece(shard, left)), pace))
+                        .thenApply(merged -> left));
     }
 
     CompletableFuture<Void> load(List<Piece> pieces, Optional<WorkPriority> pace) {

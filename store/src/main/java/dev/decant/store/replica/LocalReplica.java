@@ -107,8 +107,8 @@ public interface LocalReplica {
      */
     CompletableFuture<Void> load(List<Piece> pieces, Optional<WorkPriority> pace);
 
-    /** The same for rows that are files already. */
-    CompletableFuture<Void> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace);
+    /** The same for rows that are files already. Gives them if it has had to take the files apart, and else none. */
+    CompletableFuture<List<Row>> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace);
 
     /** Until then, loads wait neither for the budget nor for a hold. */
     void hurryLoadsUntil(CompletableFuture<?> end);

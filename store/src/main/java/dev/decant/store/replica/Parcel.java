@@ -11,9 +11,9 @@ import dev.decant.store.port.Image;
 import dev.decant.store.port.StoreLimits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -21,8 +21,10 @@ import java.util.function.Supplier;
  *
  * @param span all of the rows lie in it
  * @param images one for each of {@link Layout#spans}, without bytes if there is no such entry
+ * @param sum of the rows that its builder was given
+ * @param isReadBack whether its taker is to read every row, and to refuse it unless those give that sum
  */
-public record Parcel(KeySpan span, List<Image> images) {
+public record Parcel(KeySpan span, List<Image> images, RowSum sum, boolean isReadBack) {
     private static final int ROWS = 0;
     private static final int CELLS = 1;
 
@@ -38,12 +40,21 @@ public record Parcel(KeySpan span, List<Image> images) {
     List<Disk.StagedFile> stage(Shard shard, FileImages disk) {
         List<Layout.Span> bounds = Layout.spans(shard, span);
         List<Disk.StagedFile> files = new ArrayList<>();
+        ReadBack read = new ReadBack();
+        List<BiConsumer<ByteBuffer, ByteBuffer>> readers =
+                isReadBack ? List.of(read::takeRow, read::takeCell) : List.of();
         try {
             for (int i = 0; i < images.size(); i++) {
                 if (images.get(i).bytes() > 0) {
                     files.add(disk.stage(
-                            images.get(i), bounds.get(i).from(), bounds.get(i).to()));
+                            images.get(i),
+                            bounds.get(i).from(),
+                            bounds.get(i).to(),
+                            readers.stream().skip(i).findFirst()));
                 }
+            }
+            if (isReadBack) {
+                read.require(sum);
             }
             return files;
         } catch (Unavailable refusal) {
@@ -54,11 +65,17 @@ public record Parcel(KeySpan span, List<Image> images) {
 
     /** It blocks. */
     List<Row> unpack(FileImages disk) {
-        Iterator<Disk.Entry> cells = images.get(CELLS).bytes() == 0
-                ? Collections.emptyIterator()
-                : disk.entriesOf(images.get(CELLS)).iterator();
+        List<Disk.Entry> all = disk.entriesOf(images.get(ROWS));
+        List<Disk.Entry> apart = images.get(CELLS).bytes() == 0 ? List.of() : disk.entriesOf(images.get(CELLS));
+        if (isReadBack) {
+            ReadBack read = new ReadBack();
+            all.forEach(it -> read.takeRow(ByteBuffer.wrap(it.key()), ByteBuffer.wrap(it.value())));
+            apart.forEach(it -> read.takeCell(ByteBuffer.wrap(it.key()), ByteBuffer.wrap(it.value())));
+            read.require(sum);
+        }
+        Iterator<Disk.Entry> cells = apart.iterator();
         List<Row> rows = new ArrayList<>();
-        for (Disk.Entry entry : disk.entriesOf(images.get(ROWS))) {
+        for (Disk.Entry entry : all) {
             Key key = Layout.keyOf(entry.key());
             byte[] value = entry.value();
             rows.add(Layout.isApart(value) ? Layout.row(key, value, cells.next().value()) : Layout.row(key, value));
@@ -73,6 +90,7 @@ public record Parcel(KeySpan span, List<Image> images) {
         private final Supplier<FileImages.Builder> files;
         private final StoreLimits limits;
         private final FileImages.Builder rows;
+        private final RowSum.Counter given = new RowSum.Counter();
         private final Stretch.Beside beside = new Stretch.Beside();
 
         /** @param shard the receivers' */
@@ -85,6 +103,7 @@ public record Parcel(KeySpan span, List<Image> images) {
         }
 
         public void add(Glance row) {
+            given.add(row);
             if (row instanceof Glance.InPlace plain && plain.cellBytes() < limits.apartBytes()) {
                 plain.addTo(rows, storage);
             } else {
@@ -102,7 +121,7 @@ public record Parcel(KeySpan span, List<Image> images) {
             try {
                 images.add(rows.finish());
                 beside.files().forEach(entries -> images.add(entries.isEmpty() ? Image.NONE : imageOf(entries)));
-                return new Parcel(span, images);
+                return new Parcel(span, images, given.sum(), false);
             } catch (RuntimeException failure) {
                 images.forEach(Image::close);
                 throw failure;

@@ -52,12 +52,23 @@ final class ParcelLoad {
                         .thenCompose(
                                 isVacant -> isVacant ? stageAndIngest() : CompletableFuture.completedFuture(false))))
                 .thenCompose(isIngested -> {
-                    if (isIngested || isSealed()) {
+                    if (isIngested) {
+                        return rivals.look(this::isVacant).thenApply(this::requireShown);
+                    }
+                    if (isSealed()) {
                         return CompletableFuture.completedFuture(List.of());
                     }
                     core.record(Event.FILE_BUILT_AGAIN, "");
                     return workers.at(pace, () -> parcel.unpack(core.disk().images()));
                 });
+    }
+
+    /** Nobody may read these rows again before clients do. */
+    private List<Row> requireShown(boolean isStillVacant) {
+        if (isStillVacant && !isSealed()) {
+            throw new Unavailable("its disk does not show a file of a copy that it has taken");
+        }
+        return List.of();
     }
 
     private boolean isVacant(RowView disk) {

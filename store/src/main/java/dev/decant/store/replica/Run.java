@@ -281,7 +281,7 @@ final class Run implements LocalReplica {
     }
 
     @Override
-    public CompletableFuture<Void> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace) {
+    public CompletableFuture<List<Row>> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace) {
         return Async.call(() -> loader.load(shard, parcel, pace));
     }
 

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /**
  * Brings one piece to one receiver after another, while they keep up. An ingest stops a replica's writes, and clients then have the
- * other two.
+ * other two. Each is told to read the piece back, until one has.
  */
 final class Courier {
     private static final int MOST_NEAR_PARTS_AT_ONCE = 4;
@@ -25,10 +25,10 @@ final class Courier {
     private final Workbench bench;
     private final ProtocolLoop loop;
     private final Deliveries deliveries;
-    private final TransferCalls.Load load;
     private final List<byte[]> parts;
     private final BooleanSupplier wanted;
     private final List<CompletableFuture<TransferCalls.Outcome>> trips = new ArrayList<>();
+    private TransferCalls.Load load;
     private CompletableFuture<Void> lastTurn = Async.done();
 
     private final class Turn {
@@ -79,11 +79,19 @@ final class Courier {
         if (load.ahead().isEmpty()) {
             return ship(holder, turn);
         }
+        boolean isFirstReader = trips.isEmpty()
+                && load.proof().filter(TransferCalls.Proof::isReadBack).isPresent();
         CompletableFuture<Void> before = lastTurn;
         lastTurn = turn.over;
         return before.thenCompose(begun -> {
-                    turn.endAfter(bench.limits().receiversTurn());
-                    return ship(holder, turn);
+                    turn.endAfter(
+                            isFirstReader
+                                    ? bench.limits().readersTurn()
+                                    : bench.limits().receiversTurn());
+                    return ship(holder, turn).thenApply(taken -> {
+                        load = taken.equals(TransferCalls.Outcome.READ_BACK) ? load.onceReadBack() : load;
+                        return taken;
+                    });
                 })
                 .whenComplete((taken, failure) -> turn.over.complete(null));
     }

@@ -12,6 +12,7 @@ import dev.decant.store.quorum.PatientCalls;
 import dev.decant.store.transfer.TransferCalls.Receivers;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -77,8 +78,10 @@ final class Deliveries {
             return CompletableFuture.failedFuture(new Unavailable("the target's group to get its replicas"));
         }
         silent.addAll(to.silent());
+        // Receivers may take turns, and then none should wait behind a silent one.
         List<Holder> prompt = to.holders().stream()
                 .filter(it -> !overdue.containsKey(it.node().name()))
+                .sorted(Comparator.comparing(it -> silent.contains(it.node().name())))
                 .toList();
         Delivery delivery = new Delivery(prompt.size() >= to.needed() ? prompt : to.holders(), to.needed());
         List.copyOf(delivery.awaited)

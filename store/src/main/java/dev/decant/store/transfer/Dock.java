@@ -54,12 +54,12 @@ final class Dock {
         });
     }
 
-    Shipment take(Manifest manifest) {
+    Shipment take(Manifest manifest, boolean isReadBack) {
         List<byte[]> parts = remove(manifest.shipment());
         if (parts.size() != manifest.parts()) {
             throw new Unavailable("it has started anew, or waited too long for a piece");
         }
-        return Shipment.of(manifest, parts, files);
+        return Shipment.of(manifest, parts, files, isReadBack);
     }
 
     private List<byte[]> remove(long id) {

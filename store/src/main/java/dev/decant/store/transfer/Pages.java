@@ -14,6 +14,7 @@ import dev.decant.store.transfer.TransferCalls.Leaf;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -86,6 +87,21 @@ final class Pages {
         return span.to();
     }
 
+    /** The same for some keys of the span, which ascend. */
+    static Key lookUp(
+            ReplicaSnapshot snapshot, Shard shard, KeySpan span, List<Key> keys, long bytes, Consumer<Row> visitor) {
+        long left = bytes;
+        for (Key key : keys) {
+            if (left <= 0) {
+                return key;
+            }
+            Optional<Row> row = snapshot.get(shard, key);
+            row.ifPresent(visitor);
+            left -= row.map(Pages::weightOf).orElse(ROW_OVERHEAD);
+        }
+        return span.to();
+    }
+
     static KeyPage page(ReplicaSnapshot snapshot, Shard shard, KeySpan span, long bytes) {
         List<Row> rows = new ArrayList<>();
         return new KeyPage(rows, scan(snapshot, shard, span, bytes, rows::add));
@@ -127,6 +143,14 @@ final class Pages {
         Workbench.requireFilled(snapshot.shard(ask.shard()));
         Set<Long> checked = new HashSet<>(ask.checked());
         return snapshot.heads(ask.shard(), ask.keys(), head -> checked.contains(head.fingerprint()));
+    }
+
+    /** Whether it has at least these rows, intact. Their keys ascend. */
+    static boolean hasAll(ReplicaSnapshot snapshot, Shard shard, List<Row> rows) {
+        List<RowHead> heads = snapshot.heads(shard, rows.stream().map(Row::key).toList(), head -> true);
+        return heads.size() == rows.size()
+                && IntStream.range(0, rows.size())
+                        .allMatch(i -> heads.get(i).covers(rows.get(i).head()));
     }
 
     static boolean isDocument(Row row) {

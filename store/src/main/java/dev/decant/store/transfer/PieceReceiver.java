@@ -7,7 +7,6 @@ import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.port.WorkPriority;
-import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
@@ -19,12 +18,17 @@ import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.port.Disks;
 import dev.decant.store.port.FileImages;
+import dev.decant.store.replica.Glance;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.replica.LocalReplica.Piece;
+import dev.decant.store.replica.Parcel;
+import dev.decant.store.replica.RowSum;
+import dev.decant.store.transfer.TransferCalls.Changes;
 import dev.decant.store.transfer.TransferCalls.Load;
 import dev.decant.store.transfer.TransferCalls.Mend;
 import dev.decant.store.transfer.TransferCalls.Mending;
 import dev.decant.store.transfer.TransferCalls.Outcome;
+import dev.decant.store.transfer.TransferCalls.Proof;
 import dev.decant.store.transfer.TransferCalls.Verify;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * The receiving side of {@link PieceSender}. A shard is filled once <em>this run</em> has verified all of its hashes. No mover's
@@ -45,6 +50,7 @@ final class PieceReceiver {
     private final LocalReplica run;
     private final Dock dock;
     private final Map<Shard, Verified> verified = new HashMap<>();
+    private final Map<Shard, StoredPieces> pieces = new HashMap<>();
 
     /** For the shards that were never filled, the origins of this run's loads. Empty if an earlier run may have loaded too. */
     private final Map<Shard, Optional<Lineage>> origins = new HashMap<>();
@@ -69,6 +75,7 @@ final class PieceReceiver {
     void forget(Shard shard) {
         verified.remove(shard);
         origins.remove(shard);
+        pieces.remove(shard);
     }
 
     void keep(TransferCalls.Part part) {
@@ -94,8 +101,10 @@ final class PieceReceiver {
 
     /** A filled shard takes no more unlogged rows, so its lineage accounts for all that it has. A purge rests on that. */
     CompletableFuture<Outcome> load(Load load) {
-        Shipment shipment =
-                load.ahead().map(dock::take).orElseGet(() -> new Shipment(List.of(), List.of(load.unlogged())));
+        boolean isReadBack = load.proof().filter(Proof::isReadBack).isPresent();
+        Shipment shipment = load.ahead()
+                .map(it -> dock.take(it, isReadBack))
+                .orElseGet(() -> new Shipment(List.of(), List.of(load.unlogged())));
         bench.requireRun(load.run());
         if (requireUnsealed(load.shard()).state() == ShardState.FILLED) {
             return CompletableFuture.completedFuture(Outcome.DONE);
@@ -108,26 +117,67 @@ final class PieceReceiver {
         origins.put(load.shard(), originOf(run.shard(load.shard())).map(load.origin()::raise));
         CompletableFuture<Void> named =
                 load.provenance().map(it -> run.learn(load.shard(), it)).orElseGet(Async::done);
+        long piece = load.proof().map(Proof::piece).orElse(StoredPieces.UNPROVEN);
+        StoredPieces others = pieces.computeIfAbsent(load.shard(), first -> new StoredPieces());
+        others.begin(load.proof().map(it -> new KeySpan(it.from(), it.to())).orElse(KeySpan.of(load.range())), piece);
         CompletableFuture<Void> stored = CompletableFuture.allOf(
-                Async.forEach(shipment.parcels(), 1, parcel -> run.load(load.shard(), parcel, pace))
-                        // Only then, since a file of loose rows may span a parcel.
-                        .thenCompose(ingested -> storeLoose(load.shard(), shipment.pages(), pace)),
-                named.thenCompose(done -> write(load.shard(), load.logged())));
+                        storeUnlogged(load, shipment, pace),
+                        named.thenCompose(done -> write(load.shard(), load.logged())))
+                .thenRun(() -> others.hasStored(piece));
         verified.put(
                 load.shard(),
                 verified.getOrDefault(load.shard(), new Verified()).afterLoad(load.range(), stored));
-        return stored.thenApply(done -> Outcome.DONE);
+        // A sealed shard drops its files unread.
+        return stored.thenApply(
+                done -> isReadBack && !run.shard(load.shard()).state().isSealed() ? Outcome.READ_BACK : Outcome.DONE);
     }
 
-    private CompletableFuture<Void> storeLoose(Shard shard, List<byte[]> pages, Optional<WorkPriority> pace) {
-        return FileImages.bytesOf(pages) == 0
+    private CompletableFuture<Void> storeUnlogged(Load load, Shipment shipment, Optional<WorkPriority> pace) {
+        Shard shard = load.shard();
+        Optional<Proof> proof = load.proof().filter(it -> it.piece() != StoredPieces.UNPROVEN);
+        Function<List<Row>, CompletableFuture<Void>> check =
+                rows -> proof.isEmpty() ? Async.done() : readBack(shard, rows, pace);
+        return Async.forEach(
+                        shipment.parcels(),
+                        1,
+                        parcel -> run.load(shard, parcel, pace).thenCompose(check))
+                // Only then, since a file of loose rows may span a parcel.
+                .thenCompose(ingested -> FileImages.bytesOf(shipment.pages()) == 0
+                        ? CompletableFuture.completedFuture(looseRowsOf(shipment, proof))
+                        : bench.work(Optional.empty(), () -> looseRowsOf(shipment, proof)))
+                .thenCompose(rows -> rows.isEmpty()
+                        ? Async.done()
+                        : run.load(List.of(new Piece(shard, rows)), pace).thenCompose(merged -> check.apply(rows)));
+    }
+
+    /** With the parcels, they must be all that the builder's scan has passed. */
+    private static List<Row> looseRowsOf(Shipment shipment, Optional<Proof> proof) {
+        List<Row> rows = shipment.pages().stream()
+                .flatMap(it -> TransferCalls.Packed.unpack(it).stream())
+                .toList();
+        if (proof.isPresent()) {
+            RowSum.Counter loose = new RowSum.Counter();
+            rows.forEach(it -> loose.add(new Glance.Whole(it)));
+            if (!shipment.parcels().stream()
+                    .map(Parcel::sum)
+                    .reduce(loose.sum(), RowSum::plus)
+                    .equals(proof.get().unlogged())) {
+                throw new Unavailable("a piece of a copy does not have the rows that its builder has read");
+            }
+        }
+        return rows;
+    }
+
+    /** For rows, in the order of their keys, that this replica has merged by itself. No other's reading speaks for those. */
+    private CompletableFuture<Void> readBack(Shard shard, List<Row> rows, Optional<WorkPriority> pace) {
+        return rows.isEmpty()
                 ? Async.done()
-                : bench.work(
-                                Optional.empty(),
-                                () -> pages.stream()
-                                        .flatMap(it -> TransferCalls.Packed.unpack(it).stream())
-                                        .toList())
-                        .thenCompose(rows -> run.load(List.of(new Piece(shard, rows)), pace));
+                : bench.read(pace.map(WorkPriority::onceBegun), snapshot -> Pages.hasAll(snapshot, shard, rows))
+                        .thenAccept(hasAll -> {
+                            if (!hasAll) {
+                                throw new Unavailable("its disk does not show the rows of a copy that it has taken");
+                            }
+                        });
     }
 
     CompletableFuture<Outcome> verify(Verify verify, BooleanSupplier wanted) {
@@ -143,8 +193,31 @@ final class PieceReceiver {
             run.hurryLoadsUntil(soFar.loadsEnded());
         }
         return soFar.loadsEnded()
-                .thenCompose(loaded -> bench.read(
-                        paceOf(verify), snapshot -> Pages.differing(snapshot, shard, verify.span(), verify.leaves())))
+                .thenCompose(loaded -> verify.changes()
+                        .map(changes -> verifyByLog(verify, changes, soFar, wanted))
+                        .orElseGet(() -> verifyByDigests(verify, soFar, wanted)));
+    }
+
+    private CompletableFuture<Outcome> verifyByLog(
+            Verify verify, Changes changes, Verified soFar, BooleanSupplier wanted) {
+        if (!hasProven(verify.shard(), changes.pieces()) && Safeguard.ONLY_PROVEN_PIECES.holds()) {
+            return CompletableFuture.completedFuture(Outcome.DOUBTED);
+        }
+        return mend(verify, Suspects.ofRanges(changes.ranges()), wanted)
+                .thenCompose(mended -> mend(verify, Suspects.ofKeys(changes.keys()), wanted))
+                .thenCompose(mended -> count(verify, soFar))
+                .thenApply(done -> Outcome.DONE);
+    }
+
+    /** An earlier run may have taken other loads of the same spans. */
+    private boolean hasProven(Shard shard, List<Long> ids) {
+        return origins.getOrDefault(shard, Optional.empty()).isPresent()
+                && pieces.getOrDefault(shard, new StoredPieces()).areProven(ids);
+    }
+
+    private CompletableFuture<Outcome> verifyByDigests(Verify verify, Verified soFar, BooleanSupplier wanted) {
+        Shard shard = verify.shard();
+        return bench.read(paceOf(verify), snapshot -> Pages.differing(snapshot, shard, verify.span(), verify.leaves()))
                 .thenCompose(differing -> {
                     if (!Safeguard.VERIFY_FILL.holds()) {
                         return count(verify, soFar);
@@ -153,7 +226,8 @@ final class PieceReceiver {
                     return run.shard(shard).state() != ShardState.FILLED
                                     && soFar.hasMissedLoad(verify.span().hashes(), differing)
                             ? Async.done()
-                            : mend(verify, differing, wanted).thenCompose(mended -> count(verify, soFar));
+                            : mend(verify, Suspects.ofRanges(differing), wanted)
+                                    .thenCompose(mended -> count(verify, soFar));
                 })
                 .thenApply(done -> Outcome.DONE);
     }
@@ -166,17 +240,18 @@ final class PieceReceiver {
         Shard shard = verify.shard();
         soFar.add(verify.span(), verify.source().shard(), verify.lineage());
         Optional<Lineage> whole = soFar.lineageOf(shard);
-        return whole.isPresent() && verified.remove(shard, soFar)
-                ? run.markFilled(shard, verify.source().table(), whole.get())
-                : Async.done();
+        if (whole.isEmpty() || !verified.remove(shard, soFar)) {
+            return Async.done();
+        }
+        return run.markFilled(shard, verify.source().table(), whole.get()).thenRun(() -> pieces.remove(shard));
     }
 
-    private CompletableFuture<Void> mend(Verify verify, List<HashRange> differing, BooleanSupplier wanted) {
+    private CompletableFuture<Void> mend(Verify verify, Suspects suspects, BooleanSupplier wanted) {
         KeySpan[] rest = {verify.span()};
         ScanAllowance allowance = new ScanAllowance(Math.max(bench.limits().pageBytes(), verify.bytes()));
-        return Async.repeatWhile(() -> !rest[0].hashes().withinAny(differing).isEmpty(), () -> {
+        return Async.repeatWhile(() -> !suspects.within(rest[0]).isEmpty(), () -> {
             Errands.requireWanted(wanted);
-            return mendStart(verify, rest[0], differing, allowance).thenAccept(end -> rest[0] = rest[0].beyond(end));
+            return mendStart(verify, rest[0], suspects, allowance).thenAccept(end -> rest[0] = rest[0].beyond(end));
         });
     }
 
@@ -186,25 +261,26 @@ final class PieceReceiver {
      *
      * @return the cut up to which the ranges are mended
      */
-    private CompletableFuture<Key> mendStart(
-            Verify verify, KeySpan rest, List<HashRange> ranges, ScanAllowance allowance) {
+    private CompletableFuture<Key> mendStart(Verify verify, KeySpan rest, Suspects suspects, ScanAllowance allowance) {
         Shard shard = verify.shard();
         Map<Key, Row> own = new LinkedHashMap<>();
         return bench.read(allowance.pace(paceOf(verify)), snapshot -> {
-                    Key end = Pages.scan(
-                            snapshot, shard, rest, ranges, bench.limits().pageBytes(), row -> {
+                    Key end =
+                            suspects.scan(snapshot, shard, rest, bench.limits().pageBytes(), row -> {
                                 if (row.isIntact()) {
                                     own.put(row.key(), row);
                                 }
                             });
+                    Suspects asked = suspects.within(rest.before(end));
                     return new Mend(
                             verify.source().shard(),
                             verify.source().run(),
-                            rest.before(end).hashes().withinAny(ranges),
+                            asked.ranges(),
                             own.values().stream().map(Row::head).toList(),
                             rest.from(),
                             end,
-                            verify.source().sieve());
+                            verify.source().sieve(),
+                            asked.keys());
                 })
                 .thenCompose(mend -> bench.quorums()
                         .patient()

@@ -61,7 +61,9 @@ record ShardCopy(Workbench bench, Holder from, Optional<WorkPriority> pace, Bool
                 pace,
                 Optional.empty(),
                 0,
-                Optional.empty());
+                Optional.empty(),
+                Optional.empty(),
+                0);
         return bench.errands().run(from, TransferCalls.SEND, send, wanted).thenAccept(sent -> {});
     }
 }

@@ -5,10 +5,12 @@ import dev.decant.store.port.FileImages;
 import dev.decant.store.port.FileTransport;
 import dev.decant.store.port.Image;
 import dev.decant.store.replica.Parcel;
+import dev.decant.store.replica.RowSum;
 import dev.decant.store.transfer.TransferCalls.Label;
 import dev.decant.store.transfer.TransferCalls.Manifest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The bulk of a piece. A loop that copies megabytes keeps clients waiting. So receivers in the same site fetch its files beside their
@@ -20,7 +22,7 @@ record Shipment(List<Parcel> parcels, List<byte[]> pages) {
     /** A shipment as it is sent. */
     record Sent(Manifest manifest, List<byte[]> parts) {}
 
-    static Shipment of(Manifest manifest, List<byte[]> parts, FileTransport files) {
+    static Shipment of(Manifest manifest, List<byte[]> parts, FileTransport files, boolean isReadBack) {
         int next = 0;
         List<Parcel> parcels = new ArrayList<>();
         for (Label label : manifest.parcels()) {
@@ -32,7 +34,8 @@ record Shipment(List<Parcel> parcels, List<byte[]> pages) {
             label.tickets()
                     .forEach(it -> images.add(
                             it.bytes() == 0 ? Image.NONE : files.offeredAt(manifest.builder(), it.id(), it.bytes())));
-            parcels.add(new Parcel(new KeySpan(label.from(), label.to()), images));
+            parcels.add(new Parcel(
+                    new KeySpan(label.from(), label.to()), images, label.sum().orElse(RowSum.NONE), isReadBack));
         }
         return new Shipment(parcels, parts.subList(next, parts.size()));
     }
@@ -59,7 +62,8 @@ record Shipment(List<Parcel> parcels, List<byte[]> pages) {
                         parcel.span().from(),
                         parcel.span().to(),
                         images.stream().map(List::size).toList(),
-                        List.of()));
+                        List.of(),
+                        Optional.of(parcel.sum())));
             }
         } finally {
             parcels.forEach(Parcel::close);
@@ -75,7 +79,8 @@ record Shipment(List<Parcel> parcels, List<byte[]> pages) {
                         it.span().from(),
                         it.span().to(),
                         List.of(),
-                        it.images().stream().map(shelf::offer).toList()))
+                        it.images().stream().map(shelf::offer).toList(),
+                        Optional.of(it.sum())))
                 .toList();
         return new Sent(new Manifest(id, pages.size(), labels, address), pages);
     }

@@ -20,6 +20,7 @@ import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Tag;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.port.Network.Lane;
+import dev.decant.store.replica.RowSum;
 import java.util.List;
 import java.util.Optional;
 
@@ -84,6 +85,10 @@ public final class TransferCalls {
     public static final Call<AskTaken, Taken> TAKEN =
             new Call<>(77, "taken", Callee.REPLICA, Lane.STREAM, AskTaken.class, Taken.class).bundled();
 
+    /** Has the replica that will verify a piece compare it with its own rows. It answers before it has. */
+    public static final Call<Compare, Nothing> COMPARE_PIECE =
+            new Call<>(78, "compare-piece", Callee.REPLICA, Lane.BULK, Compare.class, Nothing.class);
+
     private TransferCalls() {}
 
     static <Q extends Record> Call<Q, Outcome> errand(int code, String name, Lane lane, Class<Q> request) {
@@ -102,6 +107,12 @@ public final class TransferCalls {
             @Tag(4) long bytes,
             @Tag(90) Optional<Key> cut) {
         public static final Outcome DONE = new Outcome(0, 0, 0, 0);
+
+        /** Of a {@link Load} whose receiver has read all of its files' rows back. */
+        static final Outcome READ_BACK = new Outcome(0, 0, 1, 0);
+
+        /** Of a {@link Verify} by {@link Changes}, whose receiver needs leaves instead. */
+        static final Outcome DOUBTED = new Outcome(0, 0, 0, 1);
 
         public Outcome(long ticket, long end, long rows, long bytes) {
             this(ticket, end, rows, bytes, Optional.empty());
@@ -158,6 +169,8 @@ public final class TransferCalls {
      * @param pace absent for a join
      * @param chunk the same for every try of one chunk of one pass, or 0
      * @param start a cut within the range's first hash. Only a caller that gives one is told of a {@link Outcome#cut}
+     * @param verifier for a load: the replica that is likely to verify it
+     * @param bytesByLog how far a verification may go beyond {@code bytes} if it reads no rows
      */
     public record Send(
             @Tag(1) Shard from,
@@ -169,9 +182,12 @@ public final class TransferCalls {
             @Tag(7) Optional<WorkPriority> pace,
             @Tag(30) Optional<Sieve> sieve,
             @Tag(70) long chunk,
-            @Tag(90) Optional<Key> start) {
+            @Tag(90) Optional<Key> start,
+            @Tag(91) Optional<Holder> verifier,
+            @Tag(92) long bytesByLog) {
         Send at(Optional<WorkPriority> other) {
-            return new Send(from, to, range, bytes, baseline, forQuorum, other, sieve, chunk, start);
+            return new Send(
+                    from, to, range, bytes, baseline, forQuorum, other, sieve, chunk, start, verifier, bytesByLog);
         }
     }
 
@@ -208,11 +224,64 @@ public final class TransferCalls {
             @Tag(6) HashRange range,
             @Tag(7) Lineage origin,
             @Tag(8) Optional<Manifest> ahead,
-            @Tag(75) Optional<Provenance> provenance) {
+            @Tag(75) Optional<Provenance> provenance,
+            @Tag(9) Optional<Proof> proof) {
         Load after(Manifest manifest) {
-            return new Load(shard, run, unlogged, logged, pace, range, origin, Optional.of(manifest), provenance);
+            return new Load(
+                    shard, run, unlogged, logged, pace, range, origin, Optional.of(manifest), provenance, proof);
+        }
+
+        /** Once a receiver has read its files back. The others' checksums show that they have the same. */
+        Load onceReadBack() {
+            return new Load(
+                    shard,
+                    run,
+                    unlogged,
+                    logged,
+                    pace,
+                    range,
+                    origin,
+                    ahead,
+                    provenance,
+                    proof.map(it -> new Proof(it.piece, it.from, it.to, it.unlogged, false)));
         }
     }
+
+    /**
+     * From format level 5, what lets a load be verified by a log.
+     *
+     * @param piece as its verifier knows it, or 0 if it does not
+     * @param unlogged of the rows that the builder's scan has passed, but for those that it has left out or logs
+     */
+    public record Proof(
+            @Tag(1) long piece,
+            @Tag(2) Key from,
+            @Tag(3) Key to,
+            @Tag(4) RowSum unlogged,
+            @Tag(5) boolean isReadBack) {}
+
+    /** @param leftOut the keys among the leaves that no {@link Proof} counts */
+    public record Compare(
+            @Tag(1) Shard source,
+            @Tag(2) Shard target,
+            @Tag(3) long id,
+            @Tag(4) Key from,
+            @Tag(5) Key to,
+            @Tag(6) List<Leaf> leaves,
+            @Tag(7) List<Key> leftOut,
+            @Tag(8) long rows,
+            @Tag(9) long bytes,
+            @Tag(10) Optional<WorkPriority> pace) {
+        KeySpan span() {
+            return new KeySpan(from, to);
+        }
+    }
+
+    /** Whoever has proven these pieces has all that the verifier has, but for these keys and ranges, which ascend. */
+    public record Changes(
+            @Tag(1) List<Long> pieces,
+            @Tag(2) List<Key> keys,
+            @Tag(3) List<HashRange> ranges) {}
 
     /** Of a {@link Shipment}. */
     public record Part(
@@ -240,7 +309,8 @@ public final class TransferCalls {
             @Tag(1) Key from,
             @Tag(2) Key to,
             @Tag(3) List<Integer> parts,
-            @Tag(4) List<Ticket> tickets) {}
+            @Tag(4) List<Ticket> tickets,
+            @Tag(64) Optional<RowSum> sum) {}
 
     /** An image that its builder offers to be fetched. */
     public record Ticket(@Tag(1) long id, @Tag(2) long bytes) {
@@ -266,7 +336,10 @@ public final class TransferCalls {
             @Tag(4) String table,
             @Tag(30) Optional<Sieve> sieve) {}
 
-    /** @param lineage what the receiver has of this range, once it has all that the leaves stand for */
+    /**
+     * @param lineage what the receiver has of this range, once it has all that the leaves stand for
+     * @param changes in place of leaves, from format level 5
+     */
     public record Verify(
             @Tag(1) Shard shard,
             @Tag(2) Source source,
@@ -275,13 +348,17 @@ public final class TransferCalls {
             @Tag(6) Optional<WorkPriority> pace,
             @Tag(20) Key from,
             @Tag(21) Key to,
-            @Tag(70) long bytes) {
+            @Tag(70) long bytes,
+            @Tag(7) Optional<Changes> changes) {
         KeySpan span() {
             return new KeySpan(from, to);
         }
     }
 
-    /** @param heads of all that the caller has between the two cuts in those ranges, which ascend */
+    /**
+     * @param heads of all that the caller has between the two cuts in those ranges, which ascend
+     * @param keys in place of ranges, after a verification by {@link Changes}
+     */
     public record Mend(
             @Tag(1) Shard shard,
             @Tag(2) long run,
@@ -289,7 +366,8 @@ public final class TransferCalls {
             @Tag(4) List<RowHead> heads,
             @Tag(20) Key from,
             @Tag(21) Key to,
-            @Tag(30) Optional<Sieve> sieve) {
+            @Tag(30) Optional<Sieve> sieve,
+            @Tag(5) List<Key> keys) {
         KeySpan span() {
             return new KeySpan(from, to);
         }

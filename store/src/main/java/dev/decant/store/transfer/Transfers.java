@@ -48,6 +48,7 @@ public final class Transfers implements ShardCopier {
     private final Deliveries deliveries;
     private final Dock dock;
     private final Shelf shelf;
+    private final ComparedPieces compared;
     private final Map<ReplicaId, LocalReplica> runs = new TreeMap<>();
     private final Map<ReplicaId, Leftover> leftovers = new TreeMap<>();
 
@@ -59,6 +60,7 @@ public final class Transfers implements ShardCopier {
         this.marks = new MarkReader(quorums, limits);
         this.dock = new Dock(ports.loop(), ports.files(), limits);
         this.shelf = new Shelf(ports.loop(), ports.files(), limits);
+        this.compared = new ComparedPieces(limits);
         this.deliveries = new Deliveries(ports.loop(), limits);
     }
 
@@ -81,7 +83,8 @@ public final class Transfers implements ShardCopier {
     public void serve(LocalReplica run) {
         runs.put(run.self().id(), run);
         Workbench bench = benchOf(run);
-        PieceSender sender = new PieceSender(bench, deliveries, shelf);
+        LogVerifier verifier = new LogVerifier(bench, deliveries, compared);
+        PieceSender sender = new PieceSender(bench, deliveries, shelf, verifier);
         PieceReceiver receiver = new PieceReceiver(bench, dock);
         Salvage salvage = new Salvage(bench);
         Carrier carrier = new Carrier(bench, receiver, salvage);
@@ -111,6 +114,10 @@ public final class Transfers implements ShardCopier {
         handlers.on(TransferCalls.TAKEN, (site, ask) -> receiver.taken(ask));
         answer(handlers, TransferCalls.PART, part -> {
             receiver.keep(part);
+            return Call.NOTHING;
+        });
+        answer(handlers, TransferCalls.COMPARE_PIECE, piece -> {
+            verifier.compare(piece);
             return Call.NOTHING;
         });
         handlers.on(TransferCalls.MEND, (site, mend) -> sender.mend(mend));

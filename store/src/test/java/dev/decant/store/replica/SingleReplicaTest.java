@@ -176,7 +176,7 @@ class SingleReplicaTest {
     @Test
     void aParcelDoesNotLandAfterASeal() {
         node.disk.hold = new CompletableFuture<>();
-        CompletableFuture<Void> loaded = node.run().load(SHARD, parcelOf(node.run(), group.rows("k", 8, 5)), PACED);
+        CompletableFuture<?> loaded = node.run().load(SHARD, parcelOf(node.run(), group.rows("k", 8, 5)), PACED);
         loop.await(node.run().seal(SHARD).thenCompose(done -> node.run().purge(SHARD)));
         node.disk.hold.complete(null);
         loop.await(loaded);
@@ -260,7 +260,7 @@ class SingleReplicaTest {
                             racing.node(0).disk.process, racing.loop.moment().multipliedBy(8))
                     .thenCompose(due -> isLoad
                             ? asParcel
-                                    ? run.load(SHARD, parcelOf(run, rows), pace)
+                                    ? run.load(SHARD, parcelOf(run, rows), pace).thenAccept(merged -> {})
                                     : run.load(List.of(new Piece(SHARD, rows)), pace)
                             : run.write(SHARD, rows, true))
                     .thenRun(() -> stored.addAll(rows)));

@@ -59,7 +59,13 @@ public final class LoggingEventListener implements EventListener {
                     REMAINS_KEPT,
                     REPLICAS_DIFFERED -> Level.ERROR;
             case LEASE_LAPSED, HANDSHAKE_OUTWAITED, STEP_FAILED, ORDER_VOID -> Level.WARN;
-            case READ_REPAIRED, REQUEST_REPEATED, LOAD_OVERTAKEN, LOG_TRIMMED, FILE_BUILT_AGAIN -> Level.DEBUG;
+            case READ_REPAIRED,
+                    REQUEST_REPEATED,
+                    LOAD_OVERTAKEN,
+                    LOG_TRIMMED,
+                    FILE_BUILT_AGAIN,
+                    PIECES_VERIFIED_BY_LOG,
+                    PIECES_DOUBTED -> Level.DEBUG;
             default -> Level.INFO;
         };
     }
