@@ -512,10 +512,9 @@ class BackupsTest {
                     && (kinds.get(key) == 0
                             ? !after.containsKey(key)
                             : after.getOrDefault(key, "").contains("mine"));
-            assertThat(
-                            write == null || failure instanceof RequestRefused
-                                    ? isReverted
-                                    : failure == null ? isMine : isMine || isReverted)
+            boolean mayHaveLanded = write != null && !(failure instanceof RequestRefused);
+            boolean isAcknowledged = write != null && failure == null;
+            assertThat((mayHaveLanded && isMine) || (!isAcknowledged && isReverted))
                     .as(
                             "%s is %s, was saved as %s, and had write %s with %s",
                             key, after.get(key), saved.get(key), kinds.get(key), failure)

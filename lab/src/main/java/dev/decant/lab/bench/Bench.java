@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             MoveBench.class,
             SplitBench.class,
+            PointsBench.class,
             IdleBench.class,
             WearBench.class,
             RequestsBench.class,

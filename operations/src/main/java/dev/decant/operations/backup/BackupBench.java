@@ -33,9 +33,9 @@ record BackupBench(
         return BackupShelf.in(buckets, bucket);
     }
 
-    CompletableFuture<Void> record(TableRef table, Fact.OfRestore.Stage stage, String detail) {
+    CompletableFuture<Void> record(TableRef table, Fact.OfRestore.Phase phase, String detail) {
         return catalog.record(
-                table.name(), List.of(new Fact.OfRestore(table.incarnation().orElseThrow(), stage, detail)));
+                table.name(), List.of(new Fact.OfRestore(table.incarnation().orElseThrow(), phase, detail)));
     }
 
     /** Sends one of {@link BackupCalls} until its answer has something in it. */

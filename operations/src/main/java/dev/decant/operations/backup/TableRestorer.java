@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.decant.mover.agreement.BarrierRepair;
 import dev.decant.mover.agreement.RepairRequests;
 import dev.decant.protocol.RequestRefused;
-import dev.decant.protocol.catalog.Fact.OfRestore.Stage;
+import dev.decant.protocol.catalog.Fact.OfRestore.Phase;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.catalog.TableRestore;
@@ -59,14 +59,14 @@ final class TableRestorer {
                 return completedFuture(true);
             }
             String source = restore.source().orElseThrow();
-            return (restore.hasBegun() ? Async.done() : bench.record(table, Stage.BEGUN, source))
+            return (restore.hasBegun() ? Async.done() : bench.record(table, Phase.BEGUN, source))
                     .thenCompose(begun -> restore.isWholeIn(bench.settings().site())
                             ? Async.done()
                             : fill(BackupSource.parse(source)))
                     .thenCompose(filled -> spread())
                     .exceptionallyCompose(failure -> {
                         if (Async.cause(failure) instanceof DamagedObject damage) {
-                            return bench.record(table, Stage.FAILED, String.valueOf(damage.getMessage()))
+                            return bench.record(table, Phase.FAILED, String.valueOf(damage.getMessage()))
                                     .thenApply(recorded -> true);
                         }
                         // A refusal means that the table has been deleted, as the next run will see.
@@ -93,7 +93,7 @@ final class TableRestorer {
                                                     file -> load(loads, point, entry, file)))));
                 })
                 .thenCompose(loaded ->
-                        bench.record(table, Stage.WHOLE_IN, bench.settings().site()));
+                        bench.record(table, Phase.WHOLE_IN, bench.settings().site()));
     }
 
     /** The files are taken in an order that spreads them over the shards, and that is the same in every run. */
@@ -150,7 +150,7 @@ final class TableRestorer {
         return repairs.get()
                 .run("restore", Optional.of(List.of(table.name())), run::isWanted)
                 .thenCompose(state -> state == RepairRequests.State.DONE
-                        ? bench.record(table, Stage.WHOLE, "").thenApply(recorded -> true)
+                        ? bench.record(table, Phase.WHOLE, "").thenApply(recorded -> true)
                         : completedFuture(false));
     }
 }

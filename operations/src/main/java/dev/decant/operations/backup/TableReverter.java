@@ -107,7 +107,7 @@ final class TableReverter {
                 : views.hold(job.table())
                         .thenCompose(isThere -> bench.record(
                                 job.table(),
-                                Fact.OfRestore.Stage.REVERTED,
+                                Fact.OfRestore.Phase.REVERTED,
                                 HexFormat.of().toHexDigits(job.micros())))
                         .thenCompose(recorded -> handshake.apply(job.subject()));
     }

@@ -186,9 +186,9 @@ public sealed interface Fact {
     }
 
     /** A step of the table's restore, or the start of a revert: see {@link TableRestore}. Its row lies where those of homes do. */
-    record OfRestore(int incarnation, Stage stage, String detail) implements Fact {
+    record OfRestore(int incarnation, Phase phase, String detail) implements Fact {
         /** What the fact says, and what its detail is. */
-        public enum Stage implements Coded {
+        public enum Phase implements Coded {
             /** Rows may have been written, from that source. */
             BEGUN(1),
             /** That site has all rows. */
@@ -202,7 +202,7 @@ public sealed interface Fact {
 
             private final int code;
 
-            Stage(int code) {
+            Phase(int code) {
                 this.code = code;
             }
 
@@ -219,11 +219,11 @@ public sealed interface Fact {
 
         @Override
         public MetadataRow toRow() {
-            boolean isOneOfSeveral = stage == Stage.WHOLE_IN || stage == Stage.REVERTED;
+            boolean isOneOfSeveral = phase == Phase.WHOLE_IN || phase == Phase.REVERTED;
             return line(
                     rank(),
-                    "x" + stage.code() + (isOneOfSeveral ? detail : ""),
-                    RecordCodec.out().code(stage).text(detail));
+                    "x" + phase.code() + (isOneOfSeveral ? detail : ""),
+                    RecordCodec.out().code(phase).text(detail));
         }
     }
 
@@ -253,7 +253,7 @@ public sealed interface Fact {
                             new HomeClaim(in.integer(), in.text()),
                             in.code(OfHome.Stage.class),
                             in.list(RecordCodec.In::text));
-                case 'x' -> new OfRestore(rank.incarnation(), in.code(OfRestore.Stage.class), in.text());
+                case 'x' -> new OfRestore(rank.incarnation(), in.code(OfRestore.Phase.class), in.text());
                 case 'e' -> new Elapsed(rank, detail);
                 case 'r' -> detail.isEmpty() ? new Released(rank) : new Switched(rank, detail);
                 case 'w' -> rank.equals(Forgotten.NO_ORDER) ? new Forgotten((int) row.stamp()) : new Waived(rank);

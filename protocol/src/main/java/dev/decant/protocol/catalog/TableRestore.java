@@ -1,6 +1,6 @@
 package dev.decant.protocol.catalog;
 
-import dev.decant.protocol.catalog.Fact.OfRestore.Stage;
+import dev.decant.protocol.catalog.Fact.OfRestore.Phase;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +19,7 @@ import java.util.Optional;
 public record TableRestore(TableIncarnation table, List<Fact.OfRestore> facts) {
     /** Empty unless it is a restored table. A creation that has lost its race to a table which was served restores nothing. */
     public Optional<String> source() {
-        return detailOf(Stage.BEGUN)
+        return detailOf(Phase.BEGUN)
                 .or(() -> table.orders().stream()
                         .filter(it -> it.reached(Step.PROMOTED))
                         .reduce((higher, lower) -> lower)
@@ -38,18 +38,18 @@ public record TableRestore(TableIncarnation table, List<Fact.OfRestore> facts) {
     }
 
     public boolean hasBegun() {
-        return detailOf(Stage.BEGUN).isPresent();
+        return detailOf(Phase.BEGUN).isPresent();
     }
 
     public boolean isWholeIn(String site) {
         return isWhole()
                 || facts.stream()
                         .anyMatch(it ->
-                                it.stage() == Stage.WHOLE_IN && it.detail().equals(site));
+                                it.phase() == Phase.WHOLE_IN && it.detail().equals(site));
     }
 
     private boolean isWhole() {
-        return detailOf(Stage.WHOLE).isPresent();
+        return detailOf(Phase.WHOLE).isPresent();
     }
 
     public boolean isAwaitedIn(String site) {
@@ -67,21 +67,21 @@ public record TableRestore(TableIncarnation table, List<Fact.OfRestore> facts) {
                 && table.orders().stream().anyMatch(it -> !it.order().restore().isEmpty())) {
             return Optional.of("another call created this table at the same time, and nothing was restored");
         }
-        return detailOf(Stage.FAILED).filter(cause -> !isWholeIn(site));
+        return detailOf(Phase.FAILED).filter(cause -> !isWholeIn(site));
     }
 
     /** The greatest timestamp at which a revert has begun, or 0. Every later write leaves a greater one in its row. */
     public long revertMark() {
         return facts.stream()
-                .filter(it -> it.stage() == Stage.REVERTED)
+                .filter(it -> it.phase() == Phase.REVERTED)
                 .mapToLong(it -> HexFormat.fromHexDigitsToLong(it.detail()))
                 .max()
                 .orElse(0);
     }
 
-    private Optional<String> detailOf(Stage stage) {
+    private Optional<String> detailOf(Phase phase) {
         return facts.stream()
-                .filter(it -> it.stage() == stage)
+                .filter(it -> it.phase() == phase)
                 .map(Fact.OfRestore::detail)
                 .findFirst();
     }

@@ -133,7 +133,9 @@ public final class SimulatedBucket {
                 Runnable end;
                 if (isDown || random.chance(failures)) {
                     if (random.chance(0.5)) {
-                        timeline.after(random.between(LEAST, Duration.ofMinutes(3)), effect::get);
+                        timeline.after(random.between(LEAST, Duration.ofMinutes(3)), () -> {
+                            var unused = effect.get();
+                        });
                     }
                     end = () -> answer.completeExceptionally(new Unavailable("bucket " + NAME + ": no answer"));
                 } else {
