@@ -85,8 +85,8 @@ public final class InvalidationHandshake {
         ports.wakeup().onNote(this::hear);
     }
 
-    private void hear(byte[] signed) {
-        HandshakeNote.verify(signed, server -> keys.getOrDefault(server, ""))
+    private void hear(byte[] sealed) {
+        HandshakeNote.open(ports.wakeup(), sealed, server -> keys.getOrDefault(server, ""))
                 .filter(note -> note.isAnswer() && note.log().equals(run))
                 .ifPresent(note -> answered.merge(note.server(), note.number(), Math::max));
     }
@@ -152,7 +152,7 @@ public final class InvalidationHandshake {
         }
         HandshakeNote note = new HandshakeNote(
                 server.run(), run, entry.number(), ports.wakeup().address(), Optional.of(entry.tables()));
-        ports.wakeup().send(heartbeat.wakeup(), note.signedWith(heartbeat.key()));
+        note.send(ports.wakeup(), heartbeat.wakeup(), heartbeat.key());
     }
 
     private void wake(ServerRegistry.Server server) {

@@ -19,7 +19,7 @@ public final class ServerRegistry {
      * @param lease how long its leases are, so that no mover has to be configured to match
      * @param applied how far it has applied each log of the invalidation log
      * @param wallMicros what its clock showed, or zero from an older server. No lease rests on it
-     * @param key signs its {@link HandshakeNote}s. It is empty below format level 5
+     * @param key seals its {@link HandshakeNote}s. It is empty below format level 5
      */
     public record Heartbeat(Duration lease, String wakeup, Map<String, Long> applied, long wallMicros, String key) {}
 

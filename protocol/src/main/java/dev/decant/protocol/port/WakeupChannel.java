@@ -1,5 +1,6 @@
 package dev.decant.protocol.port;
 
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Tells a process of the same site to look now instead of at its next poll. A wakeup may be lost, late or repeated. */
@@ -14,13 +15,16 @@ public interface WakeupChannel {
 
     void onWakeup(Runnable listener);
 
-    /** A secret of this run that cannot be guessed, and that this channel never sends. It is empty if the channel carries no notes. */
-    default String key() {
-        return "";
-    }
+    /** A secret of this run that cannot be guessed, and that this channel never sends. */
+    String key();
+
+    /** Only with the key can anybody read the result, or make or change one that opens. */
+    byte[] seal(String key, byte[] plain);
+
+    Optional<byte[]> open(String key, byte[] sealed);
 
     /** A note may be lost, late or repeated too, and anybody on the network may read or forge one. */
-    default void send(String address, byte[] note) {}
+    void send(String address, byte[] note);
 
-    default void onNote(Consumer<byte[]> listener) {}
+    void onNote(Consumer<byte[]> listener);
 }

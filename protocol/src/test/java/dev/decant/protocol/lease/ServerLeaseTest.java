@@ -37,14 +37,13 @@ class ServerLeaseTest {
     private final List<CompletableFuture<Void>> beats = new ArrayList<>();
     private final List<CompletableFuture<List<MetadataRow>>> reads = new ArrayList<>();
     private final List<Runnable> timers = new ArrayList<>();
-    private final List<Consumer<byte[]>> noteListeners = new ArrayList<>();
-    private final List<Long> answers = new ArrayList<>();
+    private final NoteChannel channel = new NoteChannel();
     private final ServerLease lease;
     private Duration now = Duration.ZERO;
 
     ServerLeaseTest() {
         Outside outside = new Outside();
-        Ports ports = new Ports(outside, outside, null, null, outside, (event, subject, detail) -> {}, outside);
+        Ports ports = new Ports(outside, outside, null, null, channel, (event, subject, detail) -> {}, outside);
         ProtocolLimits limits = new ProtocolLimits() {};
         lease = new ServerLease(
                 ports,
@@ -116,7 +115,7 @@ class ServerLeaseTest {
         tell("s@1", 1, "key");
         now = Duration.ofSeconds(11);
 
-        assertThat(answers).containsExactly(1L, 2L, 2L);
+        assertThat(answers()).containsExactly(1L, 2L, 2L);
         assertThat(reads).isEmpty();
         assertThat(beats).isEmpty();
         assertThat(lease.holds()).isFalse();
@@ -125,10 +124,10 @@ class ServerLeaseTest {
     @Test
     void afterALostNoteTheAnswerSaysOnlyWhatTheLogHasShown() {
         tell("s@1", 2, "key");
-        assertThat(answers).isEmpty();
+        assertThat(answers()).isEmpty();
 
         reads.get(0).complete(List.of());
-        assertThat(answers).containsExactly(0L);
+        assertThat(answers()).containsExactly(0L);
     }
 
     @Test
@@ -136,13 +135,17 @@ class ServerLeaseTest {
         tell("s@1", 1, "guess");
         tell("s@0", 1, "key");
 
-        assertThat(answers).isEmpty();
+        assertThat(answers()).isEmpty();
         assertThat(reads).isEmpty();
     }
 
     private void tell(String server, long number, String key) {
-        byte[] note = new HandshakeNote(server, "m@1", number, "m", Optional.of(List.of("t"))).signedWith(key);
-        noteListeners.forEach(it -> it.accept(note));
+        byte[] note = NoteChannel.bytesOf(new HandshakeNote(server, "m@1", number, "m", Optional.of(List.of("t"))), key);
+        channel.listeners.forEach(it -> it.accept(note));
+    }
+
+    private List<Long> answers() {
+        return channel.sent.stream().map(it -> HandshakeNote.open(channel, it, server -> "key").orElseThrow().number()).toList();
     }
 
     private void atSecond(int second) {
@@ -157,7 +160,7 @@ class ServerLeaseTest {
         return calls.get(calls.size() - 1);
     }
 
-    private final class Outside implements ProtocolLoop, MetadataStore, WakeupChannel, ClusterLevel {
+    private final class Outside implements ProtocolLoop, MetadataStore, ClusterLevel {
         @Override
         public FormatLevel heard() {
             return FormatLevel.LATEST;
@@ -171,22 +174,6 @@ class ServerLeaseTest {
         @Override
         public CompletableFuture<Void> require(FormatLevel level, String what) {
             return CompletableFuture.completedFuture(null);
-        }
-
-        @Override
-        public String key() {
-            return "key";
-        }
-
-        @Override
-        public void onNote(Consumer<byte[]> listener) {
-            noteListeners.add(listener);
-        }
-
-        @Override
-        public void send(String address, byte[] note) {
-            answers.add(
-                    HandshakeNote.verify(note, server -> key()).orElseThrow().number());
         }
 
         @Override
@@ -234,15 +221,6 @@ class ServerLeaseTest {
             return open(reads);
         }
 
-        @Override
-        public String address() {
-            return "s";
-        }
-
-        @Override
-        public void wake(String address) {}
-
-        @Override
-        public void onWakeup(Runnable listener) {}
+        
     }
 }

@@ -1,5 +1,6 @@
 package dev.decant.server.port;
 
+import java.util.Optional;
 import dev.decant.protocol.port.WakeupChannel;
 import dev.decant.protocol.support.RecordCodec;
 import dev.decant.wire.process.NettyLoop;
@@ -40,6 +41,7 @@ public final class UdpWakeupChannel implements WakeupChannel {
     private final List<Runnable> listeners = new ArrayList<>();
     private final List<Consumer<byte[]>> noteListeners = new ArrayList<>();
     private final String key = secret();
+    private final NoteCipher cipher = new NoteCipher();
     private final byte[] ownDatagram;
     private final Channel channel;
     private final String address;
@@ -73,6 +75,16 @@ public final class UdpWakeupChannel implements WakeupChannel {
     @Override
     public String key() {
         return key;
+    }
+
+    @Override
+    public byte[] seal(String other, byte[] plain) {
+        return cipher.seal(other, plain);
+    }
+
+    @Override
+    public Optional<byte[]> open(String other, byte[] sealed) {
+        return cipher.open(other, sealed);
     }
 
     @Override

@@ -1,5 +1,9 @@
 package dev.decant.sim.machine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
 import dev.decant.protocol.port.WakeupChannel;
 import java.util.HashMap;
 import java.util.Map;
@@ -53,6 +57,21 @@ public final class SimulatedWakeups {
         @Override
         public String key() {
             return key;
+        }
+
+        /** Nobody forges a note here, so the seal only names its key. */
+        @Override
+        public byte[] seal(String other, byte[] plain) {
+            byte[] name = (other + ":").getBytes(UTF_8);
+            return ByteBuffer.allocate(name.length + plain.length).put(name).put(plain).array();
+        }
+
+        @Override
+        public Optional<byte[]> open(String other, byte[] sealed) {
+            byte[] name = seal(other, new byte[0]);
+            return Arrays.equals(name, Arrays.copyOf(sealed, name.length))
+                    ? Optional.of(Arrays.copyOfRange(sealed, name.length, sealed.length))
+                    : Optional.empty();
         }
 
         @Override
