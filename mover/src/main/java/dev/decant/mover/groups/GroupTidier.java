@@ -281,7 +281,8 @@ public final class GroupTidier {
                 now - last.wholeAt > settings.limits().fullRepairRest().toNanos() || last.retiredSites != retiredSites
                         ? 0
                         : last.run;
-        if (run != 0 && !last.isSilent) {
+        // The first look after a note takes a turn too, as it lists all shards that were written since.
+        if (run != 0 && !last.isSilent && last.latestRun != 0) {
             return lookThrough(holder, run, round, facts);
         }
         // A dead replica must not take up a turn.

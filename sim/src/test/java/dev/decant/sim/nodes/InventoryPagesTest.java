@@ -28,6 +28,13 @@ class InventoryPagesTest {
         TABLES.forEach(table -> store.create(table, "hot", 256));
         world.runFor(ofSeconds(2));
         List<Object> asked = new ArrayList<>();
+        // A mover that starts asks for every shard only of the replicas that have restarted too.
+        store.deployment().movers().forEach(mover -> mover.machine().crash());
+        world.nodes().nodesOf("hot", 0).forEach(node -> {
+            node.restartGently();
+            world.runFor(ofSeconds(1));
+            store.awaitNodes();
+        });
         store.restartMovers();
         world.backend()
                 .setFaultInjector(call -> Optional.of(CallOutcome.PARKED).filter(it -> TABLES.contains(call.table())));
