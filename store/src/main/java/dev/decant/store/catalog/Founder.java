@@ -106,9 +106,17 @@ public final class Founder {
                 .orElse(List.of());
         return most.size() < GroupSizes.LARGE_RING
                 ? CompletableFuture.completedFuture(GroupSizes.FEWEST)
-                : Async.map(most, node -> peers.call(node, NodeCalls.REPORT, Call.NOTHING, timeout))
+                : Async.map(most, this::reportOf)
                         .thenApply(
                                 reports -> GroupSizes.replicasPerNode(most.size(), GroupSizes.usualDisk(reports), 0));
+    }
+
+    /** Just after a founding, a node that runs may have yet to find its cluster. One that does not run fails this at once. */
+    private CompletableFuture<NodeCalls.Report> reportOf(NodeRef node) {
+        CompletableFuture<NodeCalls.Report> report = new CompletableFuture<>();
+        return greet(node)
+                .thenCompose(runs -> untilDone(() -> peers.call(node, NodeCalls.REPORT, Call.NOTHING, timeout).thenApply(report::complete)))
+                .thenCompose(answered -> report);
     }
 
     private CompletableFuture<List<Long>> bringUp(List<Group> groups) {
