@@ -73,6 +73,10 @@ record HandshakeNote(String server, String log, long number, String answerTo, Op
         return RecordCodec.read(
                 plain,
                 in -> new HandshakeNote(
-                        server, in.text(), in.number(), in.text(), in.optional(some -> some.list(RecordCodec.In::text))));
+                        server,
+                        in.text(),
+                        in.number(),
+                        in.text(),
+                        in.optional(some -> some.list(RecordCodec.In::text))));
     }
 }

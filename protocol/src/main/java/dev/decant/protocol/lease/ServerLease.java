@@ -63,7 +63,9 @@ public final class ServerLease {
     public void start() {
         ports.wakeup().onWakeup(this::wake);
         ports.wakeup()
-                .onNote(sealed -> HandshakeNote.open(ports.wakeup(), sealed,
+                .onNote(received -> HandshakeNote.open(
+                                ports.wakeup(),
+                                received,
                                 server -> server.equals(run) ? ports.wakeup().key() : "")
                         .filter(note -> !note.isAnswer() && heartbeats.isStarted())
                         .ifPresent(this::answerDirectly));
@@ -130,7 +132,8 @@ public final class ServerLease {
     /** The answer says just what a heartbeat would. It renews no lease, as the server has not looked at the other logs. */
     private void answerDirectly(HandshakeNote told) {
         Async.detach(applyUpTo(told)
-                .thenRun(() -> HandshakeNote.answer(run, told.log(), appliedOf(told.log())).send(ports.wakeup(), told.answerTo(), ports.wakeup().key())));
+                .thenRun(() -> HandshakeNote.answer(run, told.log(), appliedOf(told.log()))
+                        .send(ports.wakeup(), told.answerTo(), ports.wakeup().key())));
     }
 
     /** After a note that was lost, only the log has the tables in between. */

@@ -31,13 +31,15 @@ class HandshakeNoteTest {
             changed[random.nextInt(changed.length)] ^= (byte) (1 + random.nextInt(255));
 
             assertThat(open(changed, "key")).isEmpty();
-            assertThat(open(Arrays.copyOf(real, random.nextInt(real.length)), "key")).isEmpty();
+            assertThat(open(Arrays.copyOf(real, random.nextInt(real.length)), "key"))
+                    .isEmpty();
         }
     }
 
     @Test
     void tablesThatDoNotFitAPacketAreAllLeftOut() {
-        byte[] note = bytesOf(noteOf(IntStream.range(0, 500).mapToObj(n -> "table-" + n).toList()), "key");
+        byte[] note = bytesOf(
+                noteOf(IntStream.range(0, 500).mapToObj(n -> "table-" + n).toList()), "key");
 
         assertThat(note.length).isLessThan(WakeupChannel.MOST_NOTE_BYTES);
         assertThat(open(note, "key").orElseThrow().tables()).isEmpty();

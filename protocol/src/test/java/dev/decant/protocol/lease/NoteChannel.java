@@ -52,6 +52,7 @@ final class NoteChannel implements WakeupChannel {
 
     @Override
     public Optional<byte[]> open(String key, byte[] sealed) {
-        return RecordCodec.read(sealed, in -> Optional.of(in.bytes()).filter(plain -> in.text().equals(key)));
+        return RecordCodec.read(
+                sealed, in -> Optional.of(in.bytes()).filter(plain -> in.text().equals(key)));
     }
 }

@@ -12,14 +12,12 @@ import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
-import dev.decant.protocol.port.WakeupChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -140,12 +138,17 @@ class ServerLeaseTest {
     }
 
     private void tell(String server, long number, String key) {
-        byte[] note = NoteChannel.bytesOf(new HandshakeNote(server, "m@1", number, "m", Optional.of(List.of("t"))), key);
+        byte[] note =
+                NoteChannel.bytesOf(new HandshakeNote(server, "m@1", number, "m", Optional.of(List.of("t"))), key);
         channel.listeners.forEach(it -> it.accept(note));
     }
 
     private List<Long> answers() {
-        return channel.sent.stream().map(it -> HandshakeNote.open(channel, it, server -> "key").orElseThrow().number()).toList();
+        return channel.sent.stream()
+                .map(it -> HandshakeNote.open(channel, it, server -> "key")
+                        .orElseThrow()
+                        .number())
+                .toList();
     }
 
     private void atSecond(int second) {
@@ -220,7 +223,5 @@ class ServerLeaseTest {
         public CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit) {
             return open(reads);
         }
-
-        
     }
 }

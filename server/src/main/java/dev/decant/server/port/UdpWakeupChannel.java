@@ -1,6 +1,5 @@
 package dev.decant.server.port;
 
-import java.util.Optional;
 import dev.decant.protocol.port.WakeupChannel;
 import dev.decant.protocol.support.RecordCodec;
 import dev.decant.wire.process.NettyLoop;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -1,12 +1,13 @@
 package dev.decant.sim.machine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.decant.protocol.port.WakeupChannel;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Optional;
-import dev.decant.protocol.port.WakeupChannel;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 
@@ -63,7 +64,10 @@ public final class SimulatedWakeups {
         @Override
         public byte[] seal(String other, byte[] plain) {
             byte[] name = (other + ":").getBytes(UTF_8);
-            return ByteBuffer.allocate(name.length + plain.length).put(name).put(plain).array();
+            return ByteBuffer.allocate(name.length + plain.length)
+                    .put(name)
+                    .put(plain)
+                    .array();
         }
 
         @Override

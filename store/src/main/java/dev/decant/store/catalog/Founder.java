@@ -115,7 +115,8 @@ public final class Founder {
     private CompletableFuture<NodeCalls.Report> reportOf(NodeRef node) {
         CompletableFuture<NodeCalls.Report> report = new CompletableFuture<>();
         return greet(node)
-                .thenCompose(runs -> untilDone(() -> peers.call(node, NodeCalls.REPORT, Call.NOTHING, timeout).thenApply(report::complete)))
+                .thenCompose(runs -> untilDone(() -> peers.call(node, NodeCalls.REPORT, Call.NOTHING, timeout)
+                        .thenApply(report::complete)))
                 .thenCompose(answered -> report);
     }
 
