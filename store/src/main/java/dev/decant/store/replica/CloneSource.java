@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a snapshot for each {@link Clone} that is being made of this replica, and gives it out page by page. */
@@ -46,6 +45,10 @@ final class CloneSource {
         /** A page that was waiting for the budget when it was last asked for. */
         @Nullable
         Waiting waiting;
+
+        /** The page after the last one that was asked for. */
+        @Nullable
+        Waiting ahead;
 
         @Nullable
         Asked lastRead;
@@ -115,7 +118,7 @@ final class CloneSource {
         return session.snapshot
                 .thenCompose(snapshot -> at.isPaced()
                         ? readPaced(session, snapshot, at)
-                        : core.workers().now(reading(session, snapshot, at)))
+                        : readNow(session, snapshot, at))
                 .thenApply(page -> {
                     if (page.next().isEmpty() && session.last == null) {
                         session.last = new Last(at, page);
@@ -125,9 +128,28 @@ final class CloneSource {
                 });
     }
 
+    /** A group is a voter short meanwhile, so the next page is read while this one travels. */
+    private CompletableFuture<ClonePage> readNow(Session session, Snapshot snapshot, PeerCalls.CloneCursor at) {
+        long bytes = bytesOfPage(session, at);
+        Waiting ahead = session.ahead;
+        session.ahead = null;
+        CompletableFuture<ClonePage> page = ahead != null && isSamePlace(ahead.at, at)
+                ? ahead.page
+                : core.workers().now(() -> read(snapshot, at, bytes));
+        return page.thenApply(read -> {
+            read.next().filter(any -> session.last == null && sessions.containsValue(session)).ifPresent(next -> {
+                CompletableFuture<ClonePage> following = core.workers().now(() -> read(snapshot, next, bytes));
+                session.ahead = new Waiting(next, following);
+                Async.detach(Async.bestEffort(following));
+            });
+            return read;
+        });
+    }
+
     private CompletableFuture<ClonePage> readPaced(Session session, Snapshot snapshot, PeerCalls.CloneCursor at) {
         if (session.waiting == null || !isSamePlace(session.waiting.at, at)) {
-            session.waiting = new Waiting(at, core.workers().paced(WorkPriority.MOVE, reading(session, snapshot, at)));
+            long bytes = bytesOfPage(session, at);
+            session.waiting = new Waiting(at, core.workers().paced(WorkPriority.MOVE, () -> read(snapshot, at, bytes)));
         }
         return session.waiting.page.applyToEither(
                 Async.sleep(core.loop(), core.limits().probeEvery())
@@ -143,14 +165,13 @@ final class CloneSource {
      * Small pages spare the loops. But each costs a round trip, and a turn behind the far larger pieces of moves. So a page grows with the
      * time that the last one took. One that is asked for again may have been too large.
      */
-    private Supplier<ClonePage> reading(Session session, Snapshot snapshot, PeerCalls.CloneCursor at) {
+    private long bytesOfPage(Session session, PeerCalls.CloneCursor at) {
         Asked last = session.lastRead;
         session.lastRead = new Asked(at, core.nanos());
         long took = last == null || isSamePlace(last.at, at) ? 0 : core.nanos() - last.nanos;
         long growth =
                 Math.min(MOST_GROWTH, 1 + took / core.limits().clonePageEvery().toNanos());
-        long bytes = growth * Math.min(core.limits().pageBytes(), core.limits().partBytes());
-        return () -> read(snapshot, at, bytes);
+        return growth * Math.min(core.limits().pageBytes(), core.limits().partBytes());
     }
 
     private ClonePage read(Snapshot snapshot, PeerCalls.CloneCursor at, long bytes) {

@@ -49,13 +49,14 @@ class CloneTest {
 
     @Test
     void itGoesOnAfterALossOfPower() {
+        long before = bytesReadByNeighbours();
         stopAfter(8);
         long read = bytesReadByNeighbours();
 
         restartAfter(ofSeconds(20));
 
         assertThat(node.disk.setAside).isZero();
-        assertThat(bytesReadByNeighbours() - read).isLessThan(9_000_000);
+        assertThat(bytesReadByNeighbours() - read).isLessThan(read - before);
     }
 
     @Test
