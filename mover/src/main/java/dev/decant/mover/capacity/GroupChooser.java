@@ -2,6 +2,8 @@ package dev.decant.mover.capacity;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.row.Storage;
 import java.util.HashMap;
@@ -24,6 +26,9 @@ public final class GroupChooser {
     private static final double MOST_FOR_EMPTINESS = 4;
     private static final double MOST_FOR_IDLENESS = 2;
     private static final double IF_SILENT = 0.25;
+
+    /** Of a placement with more groups than this, and three for each run, only so many are looked at. */
+    private static final int SAMPLE = 256;
 
     private final double meanFill;
     private final double meanLoad;
@@ -56,14 +61,32 @@ public final class GroupChooser {
             return storage.spreadOver(
                     seating.groups().stream().map(Seating.Seats::group).toList());
         }
-        GroupChooser chooser = new GroupChooser(seating);
+        Seating some = sample(seating, SAMPLE + 3 * Math.min(storage.shards(), Storage.MOST_RUNS), random);
+        GroupChooser chooser = new GroupChooser(some);
         Map<Long, Lot> lots = new HashMap<>();
-        seating.groups()
+        some.groups()
                 .forEach(it -> lots.put(it.group(), new Lot(chooser.weightOf(it, isSplit), random.nextDouble())));
         return storage.withRuns(ShardDeal.of(
                 storage.shards(),
-                seating.groups(),
+                some.groups(),
                 (deal, seats) -> requireNonNull(lots.get(seats.group())).cost(deal, seats, bytes)));
+    }
+
+    /** Weighing thousands of groups would hold the loop for each table. Where few have room, it weighs all. */
+    private static Seating sample(Seating seating, int size, RandomGenerator random) {
+        if (seating.groups().size() <= size) {
+            return seating;
+        }
+        List<Seating.Seats> left = new ArrayList<>(seating.groups());
+        List<Seating.Seats> roomy = new ArrayList<>();
+        while (roomy.size() < size && !left.isEmpty()) {
+            Collections.swap(left, random.nextInt(left.size()), left.size() - 1);
+            Seating.Seats drawn = left.remove(left.size() - 1);
+            if (drawn.hosts().stream().allMatch(it -> it.hasRoomFor(0))) {
+                roomy.add(drawn);
+            }
+        }
+        return roomy.size() < size ? seating : new Seating(roomy, true);
     }
 
     private record Lot(double weight, double draw) {

@@ -23,7 +23,7 @@ final class PlannedGroup {
     /** Whether a successor is on its way. */
     boolean isChanging;
 
-    private final boolean allVote;
+    private final long voters;
 
     PlannedGroup(SiteSurvey survey, Group group) {
         this.group = group;
@@ -33,7 +33,7 @@ final class PlannedGroup {
                 .max()
                 .orElse(0);
         this.isChanging = latest.stream().anyMatch(it -> !it.admitted());
-        this.allVote = survey.voters(group) == group.seats();
+        this.voters = survey.voters(group);
     }
 
     static long bytesOf(SiteSurvey survey, Holder holder) {
@@ -57,7 +57,11 @@ final class PlannedGroup {
     }
 
     boolean isAtRest() {
-        return allVote && !isChanging;
+        return voters == group.seats() && !isChanging;
+    }
+
+    boolean hasAVoter() {
+        return voters > 0;
     }
 
     /** How many of the other seats are in that node's rack. */

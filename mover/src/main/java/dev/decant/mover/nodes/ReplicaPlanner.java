@@ -2,6 +2,7 @@ package dev.decant.mover.nodes;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Stream;
 import dev.decant.protocol.Safeguard;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
@@ -215,8 +216,7 @@ final class ReplicaPlanner {
 
     /** Unlike the other questions, this one proposes nothing. A group that was founded beside a dead node may never vote, nor move. */
     boolean hasItsShare(NodeRef node) {
-        return shareFor(requireNonNull(nodes.get(node.name())), it -> survey.voters(it.group) > 0)
-                .isEmpty();
+        return sharesFor(requireNonNull(nodes.get(node.name())), PlannedGroup::hasAVoter).findAny().isEmpty();
     }
 
     /** Where all replicas of the leaving nodes of one ring would go. Those that have nowhere are left out. */
@@ -371,15 +371,19 @@ final class ReplicaPlanner {
 
     /** The replica whose move to the node evens the disks out most, if any does. */
     private Optional<Seat> shareFor(PlannedNode to, Predicate<PlannedGroup> isReady) {
+        return sharesFor(to, isReady)
+                .max(Comparator.<Seat, Boolean>comparing(it -> evensPlacement(it, to))
+                        .thenComparingDouble(it -> gain(it, to)));
+    }
+
+    private Stream<Seat> sharesFor(PlannedNode to, Predicate<PlannedGroup> isReady) {
         return seats.stream()
                 .filter(it -> it.group.canMove()
                         && isReady.test(it.group)
                         && it.group.ring().equals(to.ref.ring()))
                 .filter(it -> !it.node().isLeaving()
                         && it.group.rackMates(it.number, to) <= it.group.rackMates(it.number, it.node()))
-                .filter(it -> isWorthwhile(it, to) && hasRoom(to, it.group, false) && it.group.isOpenTo(it.number, to))
-                .max(Comparator.<Seat, Boolean>comparing(it -> evensPlacement(it, to))
-                        .thenComparingDouble(it -> gain(it, to)));
+                .filter(it -> isWorthwhile(it, to) && hasRoom(to, it.group, false) && it.group.isOpenTo(it.number, to));
     }
 
     private static boolean isWorthwhile(Seat seat, PlannedNode to) {

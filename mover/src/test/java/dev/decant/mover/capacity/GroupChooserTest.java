@@ -47,6 +47,23 @@ class GroupChooserTest {
                 .isEqualTo(32_768);
     }
 
+    @Test
+    void amongThousandsOfGroupsItStillFindsTheFewWithRoomAndUsesAllOthers() {
+        Seating crowded = seating(IntStream.range(0, 3000)
+                .mapToObj(it -> host("n" + it, it == 1234 ? 100 : 900, 0))
+                .toArray(Seating.Host[]::new));
+        assertThat(seat(4, crowded, GB, false).runs()).containsExactly(new Storage.Run(0, 1234));
+
+        Seating even = seating(
+                IntStream.range(0, 3000).mapToObj(it -> host("n" + it, 100, 0)).toArray(Seating.Host[]::new));
+        assertThat(IntStream.range(0, 100)
+                        .mapToObj(it -> seat(128, even, 0, false).runs())
+                        .flatMap(List::stream)
+                        .map(Storage.Run::group)
+                        .distinct())
+                .hasSizeGreaterThan(2900);
+    }
+
     private double shareOfSecond(Seating seating) {
         return IntStream.range(0, 2000)
                 .mapToLong(it -> seat(1, seating, 0, false).runs().get(0).group())

@@ -51,18 +51,32 @@ final class NodeTurns {
     List<NodeRef> take(int seats) {
         List<NodeRef> chosen = new ArrayList<>();
         while (chosen.size() < seats) {
-            NodeRef next = byRack.values().stream()
-                    .flatMap(rack -> rack.stream().filter(it -> !chosen.contains(it.node)).findFirst().stream())
-                    .min(Comparator.<Turn>comparingLong(it -> chosen.stream()
-                                    .filter(other -> other.rack().equals(it.node.rack()))
-                                    .count())
-                            .thenComparing(ORDER))
-                    .orElseThrow()
-                    .node;
+            NodeRef next = nextBeside(chosen);
             chosen.add(next);
             count(next);
         }
         return chosen;
+    }
+
+    /** It runs for every replica of thousands of groups, on the caller's loop. So it looks only at the first of each rack. */
+    private NodeRef nextBeside(List<NodeRef> chosen) {
+        Turn best = null;
+        int fewestMates = Integer.MAX_VALUE;
+        for (NavigableSet<Turn> rack : byRack.values()) {
+            Turn first = rack.first();
+            int mates = 0;
+            for (NodeRef other : chosen) {
+                mates += other.rack().equals(first.node.rack()) ? 1 : 0;
+            }
+            if (mates > 0) {
+                first = rack.stream().filter(it -> !chosen.contains(it.node)).findFirst().orElse(null);
+            }
+            if (first != null && (best == null || mates < fewestMates || (mates == fewestMates && ORDER.compare(first, best) < 0))) {
+                best = first;
+                fewestMates = mates;
+            }
+        }
+        return requireNonNull(best).node;
     }
 
     /** Each rack is shuffled by itself. If a round ended with several nodes of one rack, they could not share its last groups. */
