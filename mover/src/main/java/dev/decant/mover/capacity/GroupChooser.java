@@ -2,10 +2,10 @@ package dev.decant.mover.capacity;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.row.Storage;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,8 +64,7 @@ public final class GroupChooser {
         Seating some = sample(seating, SAMPLE + 3 * Math.min(storage.shards(), Storage.MOST_RUNS), random);
         GroupChooser chooser = new GroupChooser(some);
         Map<Long, Lot> lots = new HashMap<>();
-        some.groups()
-                .forEach(it -> lots.put(it.group(), new Lot(chooser.weightOf(it, isSplit), random.nextDouble())));
+        some.groups().forEach(it -> lots.put(it.group(), new Lot(chooser.weightOf(it, isSplit), random.nextDouble())));
         return storage.withRuns(ShardDeal.of(
                 storage.shards(),
                 some.groups(),

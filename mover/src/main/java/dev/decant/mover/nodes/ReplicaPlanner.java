@@ -2,7 +2,6 @@ package dev.decant.mover.nodes;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.Stream;
 import dev.decant.protocol.Safeguard;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides which of a site's replicas change machines. Only those do that are on a node which is leaving or nearly full, that share a
@@ -216,7 +216,9 @@ final class ReplicaPlanner {
 
     /** Unlike the other questions, this one proposes nothing. A group that was founded beside a dead node may never vote, nor move. */
     boolean hasItsShare(NodeRef node) {
-        return sharesFor(requireNonNull(nodes.get(node.name())), PlannedGroup::hasAVoter).findAny().isEmpty();
+        return sharesFor(requireNonNull(nodes.get(node.name())), PlannedGroup::hasAVoter)
+                .findAny()
+                .isEmpty();
     }
 
     /** Where all replicas of the leaving nodes of one ring would go. Those that have nowhere are left out. */

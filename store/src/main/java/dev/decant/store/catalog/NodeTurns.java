@@ -69,9 +69,15 @@ final class NodeTurns {
                 mates += other.rack().equals(first.node.rack()) ? 1 : 0;
             }
             if (mates > 0) {
-                first = rack.stream().filter(it -> !chosen.contains(it.node)).findFirst().orElse(null);
+                first = rack.stream()
+                        .filter(it -> !chosen.contains(it.node))
+                        .findFirst()
+                        .orElse(null);
             }
-            if (first != null && (best == null || mates < fewestMates || (mates == fewestMates && ORDER.compare(first, best) < 0))) {
+            if (first != null
+                    && (best == null
+                            || mates < fewestMates
+                            || (mates == fewestMates && ORDER.compare(first, best) < 0))) {
                 best = first;
                 fewestMates = mates;
             }

@@ -116,9 +116,8 @@ final class CloneSource {
             return CompletableFuture.completedFuture(session.last.page);
         }
         return session.snapshot
-                .thenCompose(snapshot -> at.isPaced()
-                        ? readPaced(session, snapshot, at)
-                        : readNow(session, snapshot, at))
+                .thenCompose(
+                        snapshot -> at.isPaced() ? readPaced(session, snapshot, at) : readNow(session, snapshot, at))
                 .thenApply(page -> {
                     if (page.next().isEmpty() && session.last == null) {
                         session.last = new Last(at, page);
@@ -137,11 +136,13 @@ final class CloneSource {
                 ? ahead.page
                 : core.workers().now(() -> read(snapshot, at, bytes));
         return page.thenApply(read -> {
-            read.next().filter(any -> session.last == null && sessions.containsValue(session)).ifPresent(next -> {
-                CompletableFuture<ClonePage> following = core.workers().now(() -> read(snapshot, next, bytes));
-                session.ahead = new Waiting(next, following);
-                Async.detach(Async.bestEffort(following));
-            });
+            read.next()
+                    .filter(any -> session.last == null && sessions.containsValue(session))
+                    .ifPresent(next -> {
+                        CompletableFuture<ClonePage> following = core.workers().now(() -> read(snapshot, next, bytes));
+                        session.ahead = new Waiting(next, following);
+                        Async.detach(Async.bestEffort(following));
+                    });
             return read;
         });
     }
