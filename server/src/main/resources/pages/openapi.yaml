@@ -1757,6 +1757,7 @@ components:
         hold: {type: boolean}
         released: {type: boolean, description: Whether an operator has told this held move to be promoted.}
         priority: {type: integer}
+        cancelledBecause: {type: [string, "null"], description: "Why a mover has cancelled it unasked: its table's requests had failed for 30 s, only because its mirror had no quorum. That cancel shows it too."}
         retain: {$ref: "#/components/schemas/Duration"}
         collect: {type: [string, "null"], description: The age beyond which it drops deletion markers.}
         erased: {type: boolean, description: "Whether it collects, and no node's files hold those keys or their documents any more. From `purged` until then, `waitingFor` says why not."}

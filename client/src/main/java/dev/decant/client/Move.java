@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
  * @param undoable whether its old copy is still there to go back to, or to expire
  * @param cancellable whether a cancel or rollback with an idempotency key would be taken
  * @param released whether an operator has told this held move to be promoted
+ * @param cancelledBecause why a mover has cancelled it unasked, or null. That cancel shows it too
  * @param collect the age beyond which it drops deletion markers, or null
  * @param erased whether no node's files hold those markers' keys or their documents any more
  * @param neverErased whether it will not be, as it does not collect, was undone, or had to keep a marker
@@ -36,6 +37,7 @@ public record Move(
         boolean hold,
         boolean released,
         int priority,
+        String cancelledBecause,
         String retain,
         String collect,
         boolean erased,

@@ -46,7 +46,10 @@ public final class BackgroundVerbs {
                             description = "Such as 50MB/s. Tables move at most this fast, all together.")
                     @Nullable
                     String most,
-            @Option(names = "--finish-within", description = "Set the least rate to what the running batches need.")
+            @Option(
+                            names = "--finish-within",
+                            paramLabel = "DURATION",
+                            description = "Set the least rate to what the running batches need, until they end.")
                     @Nullable
                     Duration finishWithin,
             @Mixin ChangeSession change) {

@@ -55,6 +55,7 @@ final class MoveText {
                 .field("collect", move.collect())
                 .field("priority", move.priority() == 0 ? null : move.priority())
                 .row("state", state(move))
+                .field("cancelled as", move.cancelledBecause())
                 .row(
                         "progress",
                         Units.percent(copied.fraction()) + ", " + Units.count(copied.rows(), "row") + ", "

@@ -125,6 +125,11 @@ public interface Limits extends ProtocolLimits {
         return Duration.ofSeconds(5);
     }
 
+    /** A move is cancelled once its mirror has failed its table's requests for this long. */
+    default Duration deadMirrorPatience() {
+        return Duration.ofSeconds(30);
+    }
+
     /** How often a mover looks at a table that waits for an operator, for its turn, or for time to pass. */
     default Duration slowPoll() {
         return Duration.ofSeconds(60);

@@ -129,7 +129,7 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
         return passes.run(verify, allowance, wanted);
     }
 
-    CompletableFuture<Void> requireFilled(Shard shard) {
+    public CompletableFuture<Void> requireFilled(Shard shard) {
         return replicas.marks().ofFilled(replicas.site(), shard).thenAccept(quorum -> {});
     }
 

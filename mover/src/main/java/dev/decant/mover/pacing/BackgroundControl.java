@@ -18,12 +18,14 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /** Keeps operators' limits and holds in the catalog, and passes them on to this site's storage nodes. No promise rests on it. */
 public final class BackgroundControl {
     public static final MetadataPartition PARTITION = MetadataPartition.everywhere("background");
     private static final String LIMITS_KEY = "limits";
+    private static final String BATCHES_KEY = "batches";
     private static final String HOLD_KEY = "hold/";
 
     /**
@@ -50,6 +52,7 @@ public final class BackgroundControl {
     private BackgroundLimits current = BackgroundLimits.NONE;
     private long limitsStamp;
     private int lowBudget;
+    private MetadataRow batches = new MetadataRow(BATCHES_KEY, 0, encode(List.of()));
     private Optional<Long> lastReadAt = Optional.empty();
     private List<NodeLoad> nodes = List.of();
 
@@ -105,9 +108,38 @@ public final class BackgroundControl {
      * as that may be when an operator needs it most, and then the later clock wins.
      */
     public CompletableFuture<?> set(BackgroundLimits wanted) {
-        return Async.bestEffort(settle())
-                .thenCompose(settled -> read())
-                .thenCompose(before -> write(LIMITS_KEY, limitsStamp, wanted.toBytes()));
+        return set(wanted, List.of());
+    }
+
+    /** @param forBatches if there are any, the least rate ends with the last of them */
+    public CompletableFuture<?> set(BackgroundLimits wanted, List<String> forBatches) {
+        return Async.bestEffort(settle()).thenCompose(settled -> read()).thenCompose(before -> {
+            // One stamp is left for the end of the least rate before, which a mover may be about to record.
+            long stamp = Math.max(limitsStamp + 2, ports.loop().wallMicros());
+            MetadataRow row = new MetadataRow(LIMITS_KEY, stamp, wanted.toBytes());
+            return write(
+                    forBatches.isEmpty()
+                            ? List.of(row)
+                            : List.of(new MetadataRow(BATCHES_KEY, stamp, encode(forBatches)), row));
+        });
+    }
+
+    /** Lifts a least rate that was set for some batches, once all of those have ended. */
+    public CompletableFuture<?> liftLeastRateIf(Function<String, CompletableFuture<Boolean>> hasEnded) {
+        if (batches.stamp() != limitsStamp || current.minBytesPerSecond().isEmpty()) {
+            return Async.done();
+        }
+        MetadataRow lifted = new MetadataRow(
+                LIMITS_KEY,
+                limitsStamp + 1,
+                new BackgroundLimits(Optional.empty(), current.maxBytesPerSecond(), current.nodeSharePercent())
+                        .toBytes());
+        return Async.map(RecordCodec.read(batches.value(), in -> in.list(RecordCodec.In::text)), hasEnded)
+                .thenCompose(all -> all.contains(false) ? Async.done() : write(List.of(lifted)));
+    }
+
+    private static byte[] encode(List<String> batches) {
+        return RecordCodec.out().list(batches, RecordCodec.Out::text).seal();
     }
 
     /** Holds this site's background work, in place of any earlier hold. */
@@ -153,10 +185,13 @@ public final class BackgroundControl {
 
     /** The server that takes the call tells the nodes itself, so that it works without a mover. */
     private CompletableFuture<?> write(String key, long lastStamp, byte[] value) {
-        MetadataRow row =
-                new MetadataRow(key, Math.max(lastStamp + 1, ports.loop().wallMicros()), value);
-        return ports.metadata().write(PARTITION, List.of(row)).thenRun(() -> {
-            learn(row);
+        return write(List.of(
+                new MetadataRow(key, Math.max(lastStamp + 1, ports.loop().wallMicros()), value)));
+    }
+
+    private CompletableFuture<Void> write(List<MetadataRow> rows) {
+        return ports.metadata().write(PARTITION, rows).thenRun(() -> {
+            rows.forEach(this::learn);
             Async.detach(tellNodes());
         });
     }
@@ -180,6 +215,8 @@ public final class BackgroundControl {
             limitsStamp = row.stamp();
             current = BackgroundLimits.fromBytes(row.value());
             telling.hurry();
+        } else if (row.key().equals(BATCHES_KEY) && row.stamp() > batches.stamp()) {
+            batches = row;
         } else if (row.key().startsWith(HOLD_KEY)
                 && row.stamp() > holdOf(row.key()).stamp()) {
             StoredHold hold = RecordCodec.read(row.value(), in -> new StoredHold(in.number(), in.number()));
@@ -226,6 +263,6 @@ public final class BackgroundControl {
 
     /** Fetches a change that was lost on its way from another site. */
     private CompletableFuture<?> settle() {
-        return ports.metadata().settle(PARTITION, LIMITS_KEY, 1);
+        return ports.metadata().settle(PARTITION, "", limits.partitionPageLines());
     }
 }

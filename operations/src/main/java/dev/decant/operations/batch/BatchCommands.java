@@ -90,8 +90,10 @@ public final class BatchCommands {
                         byName.values().stream().sorted(byAge.reversed()).toList());
     }
 
+    public record LeastRate(long bytesPerSecond, List<String> batches) {}
+
     /** The least rate at which the batches that are running end in time. Refused if there is none, or it is over the cap. */
-    public CompletableFuture<Long> rateToFinishWithin(Duration time, Optional<Long> cap) {
+    public CompletableFuture<LeastRate> rateToFinishWithin(Duration time, Optional<Long> cap) {
         return list().thenApply(all -> {
             long left = all.stream()
                     .filter(it -> !it.hasEnded())
@@ -106,7 +108,12 @@ public final class BatchCommands {
                                 ? "no batch is running"
                                 : "that takes " + rate + " bytes a second, which is over the greatest rate");
             }
-            return rate;
+            return new LeastRate(
+                    rate,
+                    all.stream()
+                            .filter(it -> !it.hasEnded())
+                            .map(it -> it.header().name())
+                            .toList());
         });
     }
 

@@ -82,6 +82,11 @@ public final class BatchScheduler implements BatchGate {
                 new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, facts -> {}));
     }
 
+    /** Those with which a mover gives orders. */
+    public MoveCommands moves() {
+        return moves;
+    }
+
     /** For policies, which apply their plans as an operator would. */
     public BatchCommands commands(StorageSizer sizer) {
         return new BatchCommands(ports, settings, catalogAccess.catalog(), sizer, moves);
@@ -93,7 +98,14 @@ public final class BatchScheduler implements BatchGate {
                         ports,
                         settings.limits()::batchRound,
                         () -> batchStore.unfinished().thenCompose(this::round)),
-                new PeriodicTask(ports, settings.limits()::openOrdersPoll, this::scan));
+                new PeriodicTask(ports, settings.limits()::openOrdersPoll, this::scan),
+                new PeriodicTask(
+                        ports,
+                        settings.limits()::batchRound,
+                        () -> background.liftLeastRateIf(name -> batchStore
+                                .find(name)
+                                .thenApply(plans ->
+                                        !plans.isEmpty() && plans.stream().allMatch(MoveBatch::hasEnded)))));
     }
 
     @Override

@@ -40,6 +40,8 @@ public final class UsageReader {
         }
     }
 
+    private static final Duration TOO_LATE = Duration.ofMinutes(2);
+
     private final Ports ports;
     private final Settings settings;
     private final LongSupplier clock;
@@ -68,6 +70,15 @@ public final class UsageReader {
                         LastUses.PARTITION,
                         TableSurveyor.PAGES_A_READ * settings.limits().partitionPageLines())
                 .thenApply(rows -> rows.stream().collect(Collectors.toMap(MetadataRow::key, MetadataRow::stamp)));
+    }
+
+    /** Unless no client has used the table since that time. Servers that have many tables publish too late to tell. */
+    public CompletableFuture<Boolean> mayBeUsedSince(String table, long since) {
+        return traffic()
+                .thenCombine(
+                        lastUseInAnySite(table),
+                        (traffic, used) -> used.filter(it -> it > since).isPresent()
+                                || micros() - traffic.heardUpTo > TOO_LATE.toMillis() * 1000);
     }
 
     /** It asks every site, since a server's word that it has published may get here before what it published. */

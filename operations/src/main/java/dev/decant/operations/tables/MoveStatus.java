@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param cancellable whether a cancel or rollback with an idempotency key would be taken
  * @param timeline when each site confirmed each step, by its own clock
  * @param sites those that it waits for, which are all but the retired
+ * @param cancelledBecause of a move that a mover has cancelled unasked, and of that cancel
  */
 public record MoveStatus(
         String table,
@@ -34,7 +35,8 @@ public record MoveStatus(
         Optional<Duration> forecast,
         List<Fact.Confirmed> timeline,
         List<String> sites,
-        Erasure erasure) {
+        Erasure erasure,
+        Optional<String> cancelledBecause) {
     /** How far a move has come with erasing the keys of the markers that it collects. */
     public enum Erasure {
         /** It does not collect, was undone, or had to keep a marker. */
@@ -59,14 +61,19 @@ public record MoveStatus(
     }
 
     MoveStatus with(Optional<String> obstacle, Erasure other) {
-        return with(from, isFromKnown, obstacle, other);
+        return with(from, isFromKnown, obstacle, other, cancelledBecause);
     }
 
     MoveStatus from(Storage source) {
-        return with(source, true, waitingFor, erasure);
+        return with(source, true, waitingFor, erasure, cancelledBecause);
     }
 
-    private MoveStatus with(Storage source, boolean isKnown, Optional<String> obstacle, Erasure other) {
+    MoveStatus cancelledBy(Optional<Order> cancel) {
+        return with(from, isFromKnown, waitingFor, erasure, cancel.flatMap(Order::unaskedBecause));
+    }
+
+    private MoveStatus with(
+            Storage source, boolean isKnown, Optional<String> obstacle, Erasure other, Optional<String> cause) {
         return new MoveStatus(
                 table,
                 order,
@@ -83,7 +90,8 @@ public record MoveStatus(
                 forecast,
                 timeline,
                 sites,
-                other);
+                other,
+                cause);
     }
 
     public boolean erased() {

@@ -97,7 +97,22 @@ final class StatusReporter {
                         .exceptionally(failure -> MoveProgress.UNMEASURED);
         return noted.thenCombine(copying, (obstacles, measured) -> ofMove(facts, move, obstacles, measured))
                 .thenCompose(status -> withTrueSource(facts, move, status))
-                .thenCompose(status -> withErasure(facts, status));
+                .thenCompose(status -> withErasure(facts, status))
+                .thenCompose(status -> withCancel(facts, status));
+    }
+
+    private CompletableFuture<MoveStatus> withCancel(TableFacts facts, MoveStatus move) {
+        if (!move.superseded()
+                || move.step().isAtLeast(Step.PROMOTED)
+                || move.order().kind() != Order.Kind.MOVE) {
+            return CompletableFuture.completedFuture(move);
+        }
+        String key = move.order().keyOfCancelByBatch();
+        Optional<OrderState> known = facts.orders()
+                .filter(it -> it.order().origin().idempotencyKey().equals(key))
+                .findFirst();
+        return (known.isPresent() ? CompletableFuture.completedFuture(known) : history.find(facts.table(), key))
+                .thenApply(cancel -> move.cancelledBy(cancel.map(OrderState::order)));
     }
 
     /** The move itself, or the order that movers go on with while it waits to collect. */
@@ -200,7 +215,8 @@ final class StatusReporter {
                         : Optional.empty(),
                 move.confirmations(),
                 settings.sites(),
-                move.order().collects() ? MoveStatus.Erasure.PENDING : MoveStatus.Erasure.NEVER);
+                move.order().collects() ? MoveStatus.Erasure.PENDING : MoveStatus.Erasure.NEVER,
+                move.order().unaskedBecause());
     }
 
     /** The storage that was primary before the order. Empty if the order is no move. */

@@ -43,9 +43,9 @@ public final class Catalog {
         onUnreadable = listener;
     }
 
-    /** The listener sees the facts of each load, before its caller does. */
+    /** Every listener sees the facts of each load, before its caller does. */
     public void onLoad(Consumer<TableFacts> listener) {
-        onLoad = listener;
+        onLoad = onLoad.andThen(listener);
     }
 
     public static MetadataPartition partitionOf(String table) {

@@ -33,6 +33,9 @@ public record Order(
         String restore) {
     private static final String CANCEL_BY_BATCH = "batch-cancel-";
 
+    /** Begins the author of a cancel that no operator has asked for, and its cause follows. No token's name begins so. */
+    public static final String UNASKED = "(unasked) ";
+
     /** An old copy, and the order whose {@code retain} it is kept for. */
     public record Spared(Storage storage, OrderRank by) {}
 
@@ -165,6 +168,13 @@ public record Order(
     /** Unlike an operator's cancel, it is meant only for a move that is not promoted. */
     public boolean isCancelByBatch() {
         return origin.idempotencyKey.startsWith(CANCEL_BY_BATCH);
+    }
+
+    /** Why a mover gave this cancel by itself, if one did. It is of a batch's kind. */
+    public Optional<String> unaskedBecause() {
+        return Optional.of(origin.by)
+                .filter(it -> isCancelByBatch() && it.startsWith(UNASKED))
+                .map(it -> it.substring(UNASKED.length()));
     }
 
     /** Whether its target hashes keys as that storage does, and has their conditions decided in the same site. */

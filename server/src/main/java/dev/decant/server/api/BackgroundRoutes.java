@@ -63,12 +63,14 @@ public record BackgroundRoutes(BackgroundControl control, BatchCommands batches)
     private CompletableFuture<Reply> set(ApiCall call) {
         LimitsBody body = call.body(LimitsBody.class);
         Optional<Long> most = Optional.ofNullable(body.maxBytesPerSecond());
-        CompletableFuture<Optional<Long>> least = body.finishWithin() == null
-                ? CompletableFuture.completedFuture(Optional.ofNullable(body.minBytesPerSecond()))
-                : batches.rateToFinishWithin(body.finishWithin(), most).thenApply(Optional::of);
-        return least.thenCompose(rate ->
-                        control.set(new BackgroundLimits(rate, most, Optional.ofNullable(body.nodeSharePercent()))))
-                .thenApply(set -> state());
+        Optional<Long> share = Optional.ofNullable(body.nodeSharePercent());
+        CompletableFuture<?> set = body.finishWithin() == null
+                ? control.set(new BackgroundLimits(Optional.ofNullable(body.minBytesPerSecond()), most, share))
+                : batches.rateToFinishWithin(body.finishWithin(), most)
+                        .thenCompose(least -> control.set(
+                                new BackgroundLimits(Optional.of(least.bytesPerSecond()), most, share),
+                                least.batches()));
+        return set.thenApply(written -> state());
     }
 
     private Reply state() {

@@ -99,6 +99,11 @@ record SmallLimits(
     }
 
     @Override
+    public Duration deadMirrorPatience() {
+        return replaceAfter.toSeconds() <= 20 ? replaceAfter : Limits.super.deadMirrorPatience();
+    }
+
+    @Override
     public Duration epochLength() {
         return countStep();
     }

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.mover.config.Limits;
+import dev.decant.mover.pacing.BackgroundLimits;
 import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.catalog.Step;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +72,30 @@ class UrgentMoveTest {
         fleet.await(ofMinutes(1), () -> fleet.batch().hasEnded());
 
         assertThat(fleet.shapeOf("t7")).isEqualTo("cold/4");
+    }
+
+    @Test
+    void aLeastRateThatWasSetForABatchEndsWithIt() {
+        BackgroundLimits limits = new BackgroundLimits(Optional.of(1000L), Optional.of(1_000_000L), Optional.empty());
+        fleet.ask(
+                Fleet.WEST,
+                server -> server.background().set(limits, List.of("b")).thenApply(set -> true));
+        fleet.world.runFor(ofSeconds(20));
+        assertThat(limits()).isEqualTo(limits);
+
+        fleet.await(ofMinutes(3), () -> fleet.batch().hasEnded());
+        fleet.await(
+                ofSeconds(5),
+                () -> limits().equals(
+                                new BackgroundLimits(Optional.empty(), limits.maxBytesPerSecond(), Optional.empty())));
+
+        fleet.ask(Fleet.WEST, server -> server.background().set(limits).thenApply(set -> true));
+        fleet.world.runFor(ofSeconds(20));
+        assertThat(limits()).isEqualTo(limits);
+    }
+
+    private BackgroundLimits limits() {
+        return fleet.ask(Fleet.EAST, server -> server.background().read());
     }
 
     private String firstAt(Step step) {
