@@ -1,6 +1,6 @@
 # Two rare wrong answers end, and two stay
 
-All costs here are counted from the code. Each fault was played only in the simulator.
+All costs here are counted from the code. Each fault was played in the simulator, and the erased documents also on real processes (`by-hand/erased-documents-stay-on-their-old-disk`).
 
 ## Rivals with one stamp: fixed
 
