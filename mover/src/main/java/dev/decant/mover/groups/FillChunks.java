@@ -49,6 +49,7 @@ public final class FillChunks {
 
     private final Replicas replicas;
     private final Settings settings;
+    private final Builders builders = new Builders();
 
     /** An older baseline only has more rows logged, so the chunks of a few seconds share one. */
     private final Map<Shard, CompletableFuture<Optional<Baseline>>> baselines = new HashMap<>();
@@ -114,11 +115,8 @@ public final class FillChunks {
         Key start = cuts.getOrDefault(first, Key.first(range.from()));
         long chunk = chunkOf(pass, range, start);
         Optional<WorkPriority> pace = Optional.of(loads ? priority : priority.onceBegun());
-        // Two replicas share a large load, as it is the dearest part of a move. The third verifies.
-        int loader = reach > settings.limits().firstChunkBytes() && chunk % 2 == 0 ? 2 : 0;
         int firstTurn = Math.floorMod(pass.to().id().hashCode(), Group.FULL_SEATS)
                 + pass.to().runOf(rest.from());
-        int turn = firstTurn + (loads ? loader : VERIFIER);
         CompletableFuture<Optional<Holder>> verifier = loads
                 ? replicas.likelyReader(from, firstTurn + VERIFIER)
                 : CompletableFuture.completedFuture(Optional.empty());
@@ -145,7 +143,9 @@ public final class FillChunks {
                                 Optional.of(start),
                                 second,
                                 isCapped ? 0 : CHUNKS_BY_LOG * settings.limits().chunkBytes())))
-                .thenCompose(send -> order(send, turn, sieves.termsOf(from)))
+                .thenCompose(send -> loads && reach > settings.limits().firstChunkBytes()
+                        ? orderLarge(send, firstTurn, sieves.termsOf(from))
+                        : order(send, firstTurn + (loads ? 0 : VERIFIER), sieves.termsOf(from)))
                 .thenApply(sent -> {
                     cuts.remove(first);
                     // A pass that is resumed repeats its first chunk.
@@ -169,6 +169,23 @@ public final class FillChunks {
                 range.from() + "-" + range.to(),
                 start.text());
         return Key.digest(name.getBytes(UTF_8));
+    }
+
+    /** Two replicas share a large load. The third verifies. */
+    private CompletableFuture<TransferCalls.Outcome> orderLarge(Send send, int firstTurn, List<Long> terms) {
+        int one = firstTurn + (send.chunk() % 2 == 0 ? 2 : 0);
+        int other = 2 * firstTurn + 2 - one;
+        return Async.map(List.of(one, other), turn -> replicas.likelyReader(send.from(), turn))
+                .thenCompose(found -> {
+                    List<Holder> two = found.stream().flatMap(Optional::stream).toList();
+                    if (two.size() < 2) {
+                        return order(send, one, terms);
+                    }
+                    List<Holder> receivers = send.to().holders();
+                    return builders.burdenOf(two.get(0), receivers) <= builders.burdenOf(two.get(1), receivers)
+                            ? builders.counted(two.get(0), order(send, one, terms))
+                            : builders.counted(two.get(1), order(send, other, terms));
+                });
     }
 
     private CompletableFuture<TransferCalls.Outcome> order(Send send, int turn, List<Long> terms) {

@@ -17,6 +17,10 @@ public interface Image extends AutoCloseable {
      */
     void read(long at, ByteBuffer into);
 
+    default boolean isInHeap() {
+        return false;
+    }
+
     /** Gives back the memory of an image that a builder has made. */
     @Override
     default void close() {}
@@ -38,6 +42,11 @@ public interface Image extends AutoCloseable {
             @Override
             public long bytes() {
                 return bytes;
+            }
+
+            @Override
+            public boolean isInHeap() {
+                return true;
             }
 
             @Override

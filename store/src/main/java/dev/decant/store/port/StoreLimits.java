@@ -46,6 +46,11 @@ public interface StoreLimits {
         return 8 << 20;
     }
 
+    /** A piece whose files are fetched may be so large, if no more than {@link #pieceBytes} of it is in the heap. */
+    default int fetchedPieceBytes() {
+        return 2 * pieceBytes();
+    }
+
     /** Pieces of each priority that a node sends at once. */
     default int piecesAtOnce() {
         return 4;
@@ -53,7 +58,7 @@ public interface StoreLimits {
 
     /** What a node keeps beside its heap of files that wait to be fetched. Further ones go in calls, as between sites. */
     default long offeredBytes() {
-        return 2L * piecesAtOnce() * pieceBytes();
+        return 2L * piecesAtOnce() * fetchedPieceBytes();
     }
 
     /** A node refuses pieces while this many bytes of them are arriving, or wait for its disk at one pace. */

@@ -7,10 +7,8 @@ import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.replica.LocalReplica.Piece;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,11 +32,11 @@ final class Loader {
     private final LoadPace workers;
     private final Map<Optional<WorkPriority>, Line> lines = new LinkedHashMap<>();
     private final List<Rivals> watching = new ArrayList<>();
-    /** When each shard that is being filled last got rows. */
-    private final Map<Shard, Long> lastLoaded = new HashMap<>();
+    private final FillsUnderWay fills;
 
     Loader(Core core) {
         this.core = core;
+        this.fills = new FillsUnderWay(core.loop());
         this.workers = new LoadPace(core.workers());
     }
 
@@ -56,8 +54,8 @@ final class Loader {
     }
 
     CompletableFuture<List<Row>> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace) {
-        return withRoom(parcel.bytes(), pace, () -> {
-                    lastLoaded.put(shard, core.nanos());
+        return withRoom(parcel.heapBytes(), pace, () -> {
+                    fills.hasLoaded(shard);
                     return new ParcelLoad(core, workers, watching, shard, parcel, pace).run();
                 })
                 .thenCompose(left -> (left.isEmpty() ? Async.done() : load(List.of(new Piece(shard, left)), pace))
@@ -72,7 +70,7 @@ final class Loader {
     private CompletableFuture<Void> enqueue(List<Piece> pieces, long bytes, Optional<WorkPriority> pace) {
         for (Piece piece : pieces) {
             Rows.requireWithin(piece.shard(), piece.rows());
-            lastLoaded.put(piece.shard(), core.nanos());
+            fills.hasLoaded(piece.shard());
         }
         Line line = lines.computeIfAbsent(pace, it -> new Line());
         Request request = new Request(pieces, bytes, new CompletableFuture<>());
@@ -86,13 +84,8 @@ final class Loader {
         workers.hurryUntil(end);
     }
 
-    boolean hasLoadedWithin(Shard shard, Duration time) {
-        Long last = lastLoaded.get(shard);
-        return last != null && core.nanos() - last < time.toNanos();
-    }
-
-    void fillHasEnded(Shard shard) {
-        lastLoaded.remove(shard);
+    FillsUnderWay fills() {
+        return fills;
     }
 
     private void start(Line line, Optional<WorkPriority> pace) {

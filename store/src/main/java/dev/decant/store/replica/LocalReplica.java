@@ -110,6 +110,8 @@ public interface LocalReplica {
     /** The same for rows that are files already. Gives them if it has had to take the files apart, and else none. */
     CompletableFuture<List<Row>> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace);
 
+    FillsUnderWay fillsUnderWay();
+
     /** Until then, loads wait neither for the budget nor for a hold. */
     void hurryLoadsUntil(CompletableFuture<?> end);
 

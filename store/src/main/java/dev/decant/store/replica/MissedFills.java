@@ -289,9 +289,11 @@ final class MissedFills {
                 });
     }
 
+    /** A replica that is merely behind its neighbours would else add a whole copy to its backlog. */
     private boolean isBeingFilled(Shard shard) {
         return !copying.contains(new Copy(shard, false))
-                && loader.hasLoadedWithin(shard, core.limits().fillGrace());
+                && (loader.fills().wasActiveWithin(shard, core.limits().fillGrace())
+                        || (loader.fills().hasWorkWaiting(shard) && !isUrgent.getAsBoolean()));
     }
 
     boolean lacks(ShardRecord theirs) {

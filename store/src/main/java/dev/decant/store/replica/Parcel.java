@@ -27,9 +27,17 @@ import java.util.function.Supplier;
 public record Parcel(KeySpan span, List<Image> images, RowSum sum, boolean isReadBack) {
     private static final int ROWS = 0;
     private static final int CELLS = 1;
+    private static final int FETCHED_BYTES = 512 << 10;
 
     public long bytes() {
         return images.stream().mapToLong(Image::bytes).sum();
+    }
+
+    /** A file that is fetched takes a part's worth. */
+    long heapBytes() {
+        return images.stream()
+                .mapToLong(it -> it.isInHeap() ? it.bytes() : Math.min(it.bytes(), FETCHED_BYTES))
+                .sum();
     }
 
     public void close() {

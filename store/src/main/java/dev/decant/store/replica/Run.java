@@ -286,6 +286,11 @@ final class Run implements LocalReplica {
     }
 
     @Override
+    public FillsUnderWay fillsUnderWay() {
+        return loader.fills();
+    }
+
+    @Override
     public void hurryLoadsUntil(CompletableFuture<?> end) {
         loader.hurryUntil(end);
     }
@@ -325,7 +330,7 @@ final class Run implements LocalReplica {
 
     @Override
     public CompletableFuture<Void> markFilled(Shard shard, String table, Lineage lineage) {
-        loader.fillHasEnded(shard);
+        loader.fills().hasEnded(shard);
         return core.queue().submit(commit -> commit.markFilled(shard, table, lineage));
     }
 
@@ -336,7 +341,7 @@ final class Run implements LocalReplica {
 
     @Override
     public CompletableFuture<Void> purge(Shard shard) {
-        loader.fillHasEnded(shard);
+        loader.fills().hasEnded(shard);
         return core.queue()
                 .submit(commit -> commit.purge(shard))
                 .thenRun(() -> Layout.spans(shard).forEach(core.disk()::reclaim));

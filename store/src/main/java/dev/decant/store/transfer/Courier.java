@@ -88,7 +88,9 @@ final class Courier {
                             isFirstReader
                                     ? bench.limits().readersTurn()
                                     : bench.limits().receiversTurn());
+                    long began = loop.nanos();
                     return ship(holder, turn).thenApply(taken -> {
+                        deliveries.hasTaken(holder, loop.nanos() - began);
                         load = taken.equals(TransferCalls.Outcome.READ_BACK) ? load.onceReadBack() : load;
                         return taken;
                     });

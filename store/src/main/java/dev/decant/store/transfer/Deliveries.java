@@ -26,17 +26,23 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets one node's pieces to their receivers. It waits for all of them while they keep up, since one that misses a piece has to
- * copy the whole shard from a neighbour. But a paused node must not hold up a move.
+ * Gets one node's pieces to their receivers. It waits for all of them while they keep up, or {@linkplain Throughput get on}
+ * behind a queue, since one that misses a piece has to copy it from a neighbour. But a paused node must not hold up a move.
  */
 final class Deliveries {
 
     /** For each core of its budget, a node sends this much in a second. That takes about the whole core at each end. */
     private static final double BYTES_PER_CORE = 400e6;
 
+    /** A node may get on with others' pieces, and never come to this one. */
+    private static final int MOST_GRACES = 12;
+
+    private static final int PIECES_REMEMBERED = 4;
+
     private final ProtocolLoop loop;
     private final Duration grace;
     private final StoreLimits limits;
+    private final Function<Holder, CompletableFuture<Boolean>> isGettingOn;
 
     /** For each priority, so that work which is held does not stand before work which is not. */
     private final Map<Optional<WorkPriority>, ConcurrencyLimiter> room = new HashMap<>();
@@ -47,10 +53,14 @@ final class Deliveries {
     /** The nodes that have taken no piece since one was overdue. They get no grace. */
     private final Set<String> silent = new HashSet<>();
 
+    /** By node, about how long it has lately taken to store a piece. */
+    private final Map<String, Long> nanosOfAPiece = new HashMap<>();
+
     private final Map<String, FarWindow> windows = new HashMap<>();
     private OptionalLong sentUntil = OptionalLong.empty();
 
-    Deliveries(ProtocolLoop loop, StoreLimits limits) {
+    Deliveries(ProtocolLoop loop, StoreLimits limits, Function<Holder, CompletableFuture<Boolean>> isGettingOn) {
+        this.isGettingOn = isGettingOn;
         this.loop = loop;
         this.limits = limits;
         this.grace = limits.callTimeout();
@@ -59,6 +69,14 @@ final class Deliveries {
     <T> CompletableFuture<T> withRoom(Optional<WorkPriority> pace, Supplier<CompletableFuture<T>> piece) {
         return room.computeIfAbsent(pace, first -> new ConcurrencyLimiter(limits::piecesAtOnce))
                 .pass(piece);
+    }
+
+    long nanosOfAPieceAt(Holder receiver) {
+        return nanosOfAPiece.getOrDefault(receiver.node().name(), 0L);
+    }
+
+    void hasTaken(Holder receiver, long nanos) {
+        nanosOfAPiece.merge(receiver.node().name(), nanos, (usual, last) -> usual + (last - usual) / PIECES_REMEMBERED);
     }
 
     FarWindow windowTo(Holder far, PatientCalls calls) {
@@ -112,12 +130,32 @@ final class Deliveries {
                 Duration took = Duration.ofNanos(loop.nanos() - began);
                 boolean areSilent = awaited.stream()
                         .allMatch(it -> silent.contains(it.node().name()));
-                loop.after(areSilent ? took : grace.plus(took.multipliedBy(2)), this::goOn);
+                if (areSilent) {
+                    loop.after(took, this::goOn);
+                } else {
+                    awaitHeadway(grace.plus(took.multipliedBy(2)), MOST_GRACES);
+                }
             } else if (failure != null && (lacking > awaited.size() || Reason.of(failure) == Reason.NEARLY_FULL)) {
                 done.completeExceptionally(failure);
             } else if (awaited.isEmpty()) {
                 done.complete(null);
             }
+        }
+
+        /** The question is asked so early that a paused node's silence adds no wait. */
+        void awaitHeadway(Duration patience, int gracesLeft) {
+            loop.after(patience.minus(limits.probeEvery()), () -> {
+                if (!awaited.isEmpty()) {
+                    Async.detach(Async.map(List.copyOf(awaited), isGettingOn)
+                            .thenAcceptBoth(Async.sleep(loop, limits.probeEvery()), (answers, slept) -> {
+                                if (answers.contains(true) && gracesLeft > 1) {
+                                    awaitHeadway(grace, gracesLeft - 1);
+                                } else {
+                                    goOn();
+                                }
+                            }));
+                }
+            });
         }
 
         void goOn() {

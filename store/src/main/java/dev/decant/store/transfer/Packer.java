@@ -34,6 +34,7 @@ final class Packer implements AutoCloseable {
     private int firstUnlogged;
     private int firstLogged;
     private long bytes;
+    private long heapBytes;
     private Key from = Key.first(0);
     private Parcel.@Nullable Builder builder;
 
@@ -48,11 +49,15 @@ final class Packer implements AutoCloseable {
         boolean isTaken = passTakenUpTo(row) || (taken.isEmpty() && isRestTaken);
         if (builder != null) {
             if (!isLogged) {
+                // Cells that lie apart wait in the heap for a file of their own.
+                long weight = Pages.weightOf(row);
+                heapBytes += weight >= limits.apartBytes() ? weight : 0;
                 builder.add(row);
             }
             return;
         }
         (isLogged ? logged : unlogged).add(row.row());
+        heapBytes += Pages.weightOf(row);
         bytes += isLogged ? 0 : Pages.weightOf(row);
         if (isTaken) {
             endStretch(row.key());
@@ -101,6 +106,11 @@ final class Packer implements AutoCloseable {
         Shipment shipment = new Shipment(List.copyOf(parcels), pages());
         parcels.clear();
         return shipment;
+    }
+
+    /** About the most that its rows have taken of the heap. */
+    long heapBytes() {
+        return heapBytes;
     }
 
     List<Row> logged() {

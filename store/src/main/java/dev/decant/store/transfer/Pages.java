@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,22 +41,33 @@ final class Pages {
      * within a hash only if the next row has the same one as the last.
      */
     static Key glance(ReplicaSnapshot snapshot, Shard shard, KeySpan span, long bytes, Consumer<Glance> visitor) {
+        long[] left = {bytes};
+        return glanceWhile(snapshot, shard, span, row -> {
+            left[0] -= weightOf(row);
+            visitor.accept(row);
+            return left[0] > 0;
+        });
+    }
+
+    /** The same, up to the row after which the visitor wants no other. */
+    static Key glanceWhile(ReplicaSnapshot snapshot, Shard shard, KeySpan span, Predicate<Glance> visitor) {
         var scan = new Object() {
             Key end = span.to();
+            boolean isLast;
+            long lastHash;
 
+            /** The remains of a folder may show a key more than once, and always as whole rows. */
             @Nullable
-            Key last;
-
-            long left = bytes;
+            Key lastWhole;
         };
         snapshot.glance(shard, span, row -> {
-            if (scan.last != null && !row.key().equals(scan.last)) {
-                scan.end = row.hash() == scan.last.hash() ? row.key() : Key.first(row.hash());
+            if (scan.isLast && !row.key().equals(scan.lastWhole)) {
+                scan.end = row.hash() == scan.lastHash ? row.key() : Key.first(row.hash());
                 return false;
             }
-            scan.left -= weightOf(row);
-            scan.last = scan.left <= 0 ? row.key() : null;
-            visitor.accept(row);
+            scan.lastHash = row.hash();
+            scan.lastWhole = row instanceof Glance.Whole ? row.key() : null;
+            scan.isLast |= !visitor.test(row);
             return true;
         });
         return scan.end;

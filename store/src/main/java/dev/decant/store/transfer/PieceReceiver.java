@@ -7,6 +7,7 @@ import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
@@ -49,13 +50,15 @@ final class PieceReceiver {
     private final Workbench bench;
     private final LocalReplica run;
     private final Dock dock;
+    private final Throughput throughput;
     private final Map<Shard, Verified> verified = new HashMap<>();
     private final Map<Shard, StoredPieces> pieces = new HashMap<>();
 
     /** For the shards that were never filled, the origins of this run's loads. Empty if an earlier run may have loaded too. */
     private final Map<Shard, Optional<Lineage>> origins = new HashMap<>();
 
-    PieceReceiver(Workbench bench, Dock dock) {
+    PieceReceiver(Workbench bench, Dock dock, Throughput throughput) {
+        this.throughput = throughput;
         this.bench = bench;
         this.run = bench.run();
         this.dock = dock;
@@ -123,13 +126,29 @@ final class PieceReceiver {
         CompletableFuture<Void> stored = CompletableFuture.allOf(
                         storeUnlogged(load, shipment, pace),
                         named.thenCompose(done -> write(load.shard(), load.logged())))
-                .thenRun(() -> others.hasStored(piece));
+                .thenRun(() -> {
+                    others.hasStored(piece);
+                    throughput.add(bytes);
+                    run.fillsUnderWay().hasStored(load.shard(), wholeHashesOf(load));
+                });
         verified.put(
                 load.shard(),
                 verified.getOrDefault(load.shard(), new Verified()).afterLoad(load.range(), stored));
         // A sealed shard drops its files unread.
-        return stored.thenApply(
-                done -> isReadBack && !run.shard(load.shard()).state().isSealed() ? Outcome.READ_BACK : Outcome.DONE);
+        return run.fillsUnderWay()
+                .during(load.shard(), stored)
+                .thenApply(done ->
+                        isReadBack && !run.shard(load.shard()).state().isSealed() ? Outcome.READ_BACK : Outcome.DONE);
+    }
+
+    /** A piece may end within a hash, and only its proof says where. */
+    private static HashRange wholeHashesOf(Load load) {
+        long from = load.range().from();
+        return load.proof()
+                .map(it -> new HashRange(
+                        Math.min(it.to().hash(), from + (it.from().isFirst() ? 0 : 1)),
+                        it.to().hash()))
+                .orElse(new HashRange(from, from));
     }
 
     private CompletableFuture<Void> storeUnlogged(Load load, Shipment shipment, Optional<WorkPriority> pace) {
@@ -192,10 +211,17 @@ final class PieceReceiver {
         if (verify.pace().isEmpty()) {
             run.hurryLoadsUntil(soFar.loadsEnded());
         }
-        return soFar.loadsEnded()
+        CompletableFuture<Outcome> done = soFar.loadsEnded()
                 .thenCompose(loaded -> verify.changes()
                         .map(changes -> verifyByLog(verify, changes, soFar, wanted))
-                        .orElseGet(() -> verifyByDigests(verify, soFar, wanted)));
+                        .orElseGet(() -> verifyByDigests(verify, soFar, wanted)))
+                .thenApply(outcome -> {
+                    throughput.add(verify.changes().isEmpty() ? verify.bytes() : 0);
+                    return outcome;
+                });
+        return run.shard(shard).state() == ShardState.FILLED
+                ? done
+                : run.fillsUnderWay().during(shard, done);
     }
 
     private CompletableFuture<Outcome> verifyByLog(

@@ -1,6 +1,5 @@
 package dev.decant.store.transfer;
 
-import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Key;
@@ -10,25 +9,15 @@ import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ScanAllowance;
 import dev.decant.store.format.Holder;
-import dev.decant.store.format.Lineage;
-import dev.decant.store.format.LogVector;
-import dev.decant.store.format.Provenance;
 import dev.decant.store.format.Shard;
-import dev.decant.store.format.ShardRecord;
-import dev.decant.store.replica.Glance;
 import dev.decant.store.replica.Parcel;
-import dev.decant.store.replica.ReplicaSnapshot;
-import dev.decant.store.replica.RowSum;
-import dev.decant.store.transfer.TransferCalls.Baseline;
-import dev.decant.store.transfer.TransferCalls.Compare;
+import dev.decant.store.transfer.PieceReader.Piece;
+import dev.decant.store.transfer.PieceReader.Way;
 import dev.decant.store.transfer.TransferCalls.Load;
 import dev.decant.store.transfer.TransferCalls.Mend;
 import dev.decant.store.transfer.TransferCalls.Mending;
 import dev.decant.store.transfer.TransferCalls.Outcome;
-import dev.decant.store.transfer.TransferCalls.Proof;
 import dev.decant.store.transfer.TransferCalls.Send;
-import dev.decant.store.transfer.TransferCalls.Source;
-import dev.decant.store.transfer.TransferCalls.Verify;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -38,8 +27,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * The source's side of a fill, and of a copy between replicas. Either goes over the shard twice, in pieces that each come from a
@@ -47,20 +34,8 @@ import java.util.function.Predicate;
  * can {@linkplain LogVerifier only what has changed}, and the receivers fetch what they lack.
  */
 final class PieceSender {
-    private record Digests(Verify request, Extent extent) {}
-
-    /** @param cut its shipment, unless its files are still to be put on the shelf */
-    private record Piece(
-            Load request,
-            Shipment shipment,
-            Optional<Shipment.Sent> cut,
-            Optional<Compare> comparison,
-            Extent extent) {}
-
-    /** How one piece goes, which is decided on the loop before it is built. */
-    private record Way(long id, boolean isFetched, boolean isProven) {}
-
     private final Workbench bench;
+    private final PieceReader reader;
     private final Deliveries deliveries;
     private final Shelf shelf;
     private final LogVerifier verifier;
@@ -69,6 +44,7 @@ final class PieceSender {
         this.verifier = verifier;
         this.shelf = shelf;
         this.bench = bench;
+        this.reader = new PieceReader(bench);
         this.deliveries = deliveries;
     }
 
@@ -113,22 +89,22 @@ final class PieceSender {
                     .thenCompose(group -> takenKeys(send.to(), rest)
                             .thenCompose(taken -> bench.read(pace, snapshot -> {
                                 try (Packer packer = packerFor(send.to().shard(), group.cold(), taken)) {
-                                    return pack(snapshot, send, rest, packer, way);
+                                    return reader.pack(snapshot, send, rest, packer, way);
                                 }
                             })))
-                    .thenCompose(piece -> deliver(send, piece, id, wanted).thenApply(delivered -> piece.extent));
+                    .thenCompose(piece -> deliver(send, piece, id, wanted).thenApply(delivered -> piece.extent()));
         });
     }
 
     private CompletableFuture<Extent> sendDigests(
             Send send, KeySpan rest, Optional<WorkPriority> pace, BooleanSupplier wanted) {
         long run = bench.run().voice().run();
-        return bench.read(pace, snapshot -> digests(snapshot, send, rest, run))
+        return bench.read(pace, snapshot -> reader.digests(snapshot, send, rest, run))
                 .thenCompose(piece -> deliveries
                         .deliver(
                                 send.to(),
-                                holder -> bench.errands().run(holder, TransferCalls.VERIFY, piece.request, wanted))
-                        .thenApply(delivered -> piece.extent));
+                                holder -> bench.errands().run(holder, TransferCalls.VERIFY, piece.request(), wanted))
+                        .thenApply(delivered -> piece.extent()));
     }
 
     /** A collecting move's sites may differ in the markers that they leave out, and so keep the digests. */
@@ -147,17 +123,19 @@ final class PieceSender {
 
     private CompletableFuture<Void> deliver(Send send, Piece piece, long id, BooleanSupplier wanted) {
         // If this call is lost, the piece is verified by digests.
-        piece.comparison.ifPresent(it -> Async.detach(Async.bestEffort(bench.quorums()
-                .peers()
-                .call(
-                        send.verifier().orElseThrow(),
-                        TransferCalls.COMPARE_PIECE,
-                        it,
-                        bench.limits().callTimeout()))));
-        Shipment.Sent sent = piece.cut.orElseGet(() ->
-                piece.shipment.onShelf(id, shelf, bench.run().self().node().address()));
-        boolean isSmall = piece.shipment.isSmall();
-        Load load = isSmall ? piece.request : piece.request.after(sent.manifest());
+        piece.comparison()
+                .ifPresent(it -> Async.detach(Async.bestEffort(bench.quorums()
+                        .peers()
+                        .call(
+                                send.verifier().orElseThrow(),
+                                TransferCalls.COMPARE_PIECE,
+                                it,
+                                bench.limits().callTimeout()))));
+        Shipment.Sent sent = piece.cut()
+                .orElseGet(() -> piece.shipment()
+                        .onShelf(id, shelf, bench.run().self().node().address()));
+        boolean isSmall = piece.shipment().isSmall();
+        Load load = isSmall ? piece.request() : piece.request().after(sent.manifest());
         Courier courier = new Courier(bench, deliveries, load, isSmall ? List.of() : sent.parts(), wanted);
         CompletableFuture<Void> delivered = deliveries.deliver(inOrderOfTurns(send, id), courier::bringTo);
         Async.whenEnded(
@@ -168,16 +146,14 @@ final class PieceSender {
         return delivered;
     }
 
-    /** The first reads the piece back. That had best be the node which builds least, and no node which may share the builder's fault. */
+    /** The first reads the piece back while the others wait. So that is the quickest, but not the builder, whose fault it might share. */
     private TransferCalls.Receivers inOrderOfTurns(Send send, long id) {
         TransferCalls.Receivers to = send.to();
         List<Holder> holders = new ArrayList<>(to.holders());
         Collections.rotate(holders, (int) (id >>> 1));
         holders.sort(Comparator.comparing(
                         (Holder it) -> it.node().equals(bench.run().self().node()))
-                .thenComparing(it -> send.verifier()
-                        .filter(other -> other.node().equals(it.node()))
-                        .isEmpty()));
+                .thenComparingLong(deliveries::nanosOfAPieceAt));
         return new TransferCalls.Receivers(to.shard(), holders, to.needed(), to.run(), to.silent());
     }
 
@@ -211,139 +187,6 @@ final class PieceSender {
                 () -> new Parcel.Builder(target, () -> bench.run().images().builder(cold), bench.limits()),
                 bench.limits(),
                 taken);
-    }
-
-    private Piece pack(ReplicaSnapshot snapshot, Send send, KeySpan rest, Packer packer, Way way) {
-        Baseline baseline = send.baseline().orElseThrow();
-        Predicate<Glance> isNew = baseline.logsAll()
-                ? row -> true
-                : NewKeys.of(
-                        snapshot,
-                        send.from(),
-                        baseline.vector(),
-                        rest,
-                        bench.limits().carriedKeys());
-        boolean mayHideNew = !send.from().equals(send.to().shard()) && !Safeguard.STABLE_FILL.holds();
-        SettledMarkers settled = settledIn(snapshot, send, rest);
-        Leaves leaves = new Leaves(bench.limits().leafRows());
-        RowSum.Counter unlogged = new RowSum.Counter();
-        List<Key> leftOut = new ArrayList<>();
-        Extent extent = scan(snapshot, send, rest, settled, row -> {
-            boolean isLogged = (!mayHideNew && isNew.test(row)) || settled.mayDifferBySite(row);
-            if (way.isProven) {
-                leaves.add(row);
-                if (!isLogged) {
-                    unlogged.add(row);
-                } else if (Safeguard.MEND_WHAT_IS_LEFT_OUT.holds()) {
-                    leftOut.add(row.key());
-                }
-            }
-            packer.add(row, isLogged);
-        });
-        packer.endStretch(extent.span().to());
-
-        Lineage origin =
-                lineageAt(baseline.vector(), snapshot, send).within(send.from().range());
-        Optional<Provenance> provenance = provenanceFor(send, snapshot.shard(send.from()));
-        Shipment shipment = packer.takeShipment();
-        // Digests of a small piece cost less than one more call.
-        boolean isCompared = way.isProven
-                && !shipment.parcels().isEmpty()
-                && leftOut.size() <= bench.limits().carriedKeys();
-        KeySpan span = extent.span();
-        Proof proof = new Proof(
-                isCompared ? way.id : StoredPieces.UNPROVEN, span.from(), span.to(), unlogged.sum(), isCompared);
-        Compare comparison = new Compare(
-                send.from(),
-                send.to().shard(),
-                way.id,
-                span.from(),
-                span.to(),
-                leaves.upToEndOf(span),
-                leftOut,
-                extent.size().rows(),
-                extent.size().bytes(),
-                send.pace().map(it -> it.onceBegun().forBytes(extent.size().bytes())));
-        Load load = new Load(
-                send.to().shard(),
-                send.to().run(),
-                shipment.isSmall() && !shipment.pages().isEmpty()
-                        ? shipment.pages().get(0)
-                        : new byte[0],
-                packer.logged(),
-                send.pace(),
-                extent.span().hashes(),
-                origin,
-                Optional.empty(),
-                provenance,
-                Optional.of(proof).filter(it -> way.isProven));
-        return new Piece(
-                load,
-                shipment,
-                way.isFetched
-                        ? Optional.empty()
-                        : Optional.of(shipment.inParts(way.id, bench.limits().partBytes())),
-                Optional.of(comparison).filter(it -> isCompared),
-                extent);
-    }
-
-    private static Optional<Provenance> provenanceFor(Send send, ShardRecord from) {
-        return send.from().equals(send.to().shard())
-                ? from.provenance()
-                : Optional.of(new Provenance(from.table(), send.from().storage()));
-    }
-
-    private Digests digests(ReplicaSnapshot snapshot, Send send, KeySpan rest, long run) {
-        Leaves leaves = new Leaves(bench.limits().leafRows());
-        Extent extent = scan(snapshot, send, rest, settledIn(snapshot, send, rest), leaves::add);
-        ShardRecord shard = snapshot.shard(send.from());
-        Lineage lineage = lineageAt(snapshot.vector(), snapshot, send);
-        Source source = new Source(bench.run().self(), run, send.from(), shard.table(), send.sieve());
-        return new Digests(
-                new Verify(
-                        send.to().shard(),
-                        source,
-                        leaves.upToEndOf(extent.span()),
-                        lineage,
-                        send.pace(),
-                        extent.span().from(),
-                        extent.span().to(),
-                        extent.size().bytes(),
-                        Optional.empty()),
-                extent);
-    }
-
-    /** Within one storage the receiver's own vector says what it has of the logs. */
-    private static Lineage lineageAt(LogVector vector, ReplicaSnapshot snapshot, Send send) {
-        ShardRecord shard = snapshot.shard(send.from());
-        return send.from().equals(send.to().shard()) ? shard.lineage() : shard.mark(vector);
-    }
-
-    private SettledMarkers settledIn(ReplicaSnapshot snapshot, Send send, KeySpan rest) {
-        return new SettledMarkers(send.sieve(), snapshot, send.from(), rest, bench.limits());
-    }
-
-    private Extent scan(
-            ReplicaSnapshot snapshot, Send send, KeySpan rest, SettledMarkers settled, Consumer<Glance> visitor) {
-        Workbench.requireFilled(snapshot.shard(send.from()));
-        long[] rowsAndBytes = {0, 0};
-        Key end = Pages.glance(
-                snapshot,
-                send.from(),
-                rest,
-                Math.min(send.bytes(), bench.limits().pieceBytes()),
-                row -> {
-                    if (!row.isIntact()) {
-                        throw Pages.badChecksum(send.from(), row.key());
-                    }
-                    if (settled.test(row)) {
-                        return;
-                    }
-                    rowsAndBytes[0]++;
-                    rowsAndBytes[1] += row.bytes();
-                    visitor.accept(row);
-                });
-        return Extent.of(rest.before(end), rowsAndBytes[0], rowsAndBytes[1]);
     }
 
     /** Within one run rows only grow, so those of now will do for those that the digests were made of. The caller keeps the pace. */

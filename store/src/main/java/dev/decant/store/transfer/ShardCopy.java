@@ -2,6 +2,7 @@ package dev.decant.store.transfer;
 
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Shard;
@@ -27,18 +28,24 @@ record ShardCopy(Workbench bench, Holder from, Optional<WorkPriority> pace, Bool
         });
     }
 
-    /** Done once the shard is sealed here, or filled with at least that lineage. */
+    /** Done once the shard is sealed here, or filled with at least that lineage. It loads only the hashes whose pieces it has missed. */
     CompletableFuture<Void> upTo(ShardRecord theirs) {
         Shard shard = theirs.shard();
         int[] left = {VERIFICATIONS};
         return (bench.run().shard(shard).state() == ShardState.UNFILLED
-                        ? pass(shard, Optional.of(new Baseline(bench.run().vector())))
+                        ? Async.forEach(
+                                bench.run().fillsUnderWay().gapsOf(shard),
+                                1,
+                                gap -> pass(
+                                        shard,
+                                        gap,
+                                        Optional.of(new Baseline(bench.run().vector()))))
                         : Async.done())
                 .thenCompose(loaded -> Async.repeatWhile(() -> lacks(theirs), () -> {
                     if (left[0]-- == 0) {
                         throw new Unavailable("node " + from.node().name() + " to give it storage " + shard.storage());
                     }
-                    return pass(shard, Optional.empty());
+                    return pass(shard, shard.range(), Optional.empty());
                 }));
     }
 
@@ -48,13 +55,13 @@ record ShardCopy(Workbench bench, Holder from, Optional<WorkPriority> pace, Bool
                 || (own.state() == ShardState.FILLED && !own.lineage().covers(theirs.lineage()));
     }
 
-    private CompletableFuture<Void> pass(Shard shard, Optional<Baseline> baseline) {
+    private CompletableFuture<Void> pass(Shard shard, HashRange range, Optional<Baseline> baseline) {
         Receivers self = new Receivers(
                 shard, List.of(bench.run().self()), 1, bench.run().voice().run());
         Send send = new Send(
                 shard,
                 self,
-                shard.range(),
+                range,
                 Long.MAX_VALUE / 4,
                 baseline,
                 !from.site().equals(bench.site()),

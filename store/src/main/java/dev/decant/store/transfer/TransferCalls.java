@@ -89,6 +89,10 @@ public final class TransferCalls {
     public static final Call<Compare, Nothing> COMPARE_PIECE =
             new Call<>(78, "compare-piece", Callee.REPLICA, Lane.BULK, Compare.class, Nothing.class);
 
+    /** Whether a node that is late with a piece is still worth waiting for. */
+    public static final Call<Nothing, Headway> HEADWAY =
+            new Call<>(79, "headway", Callee.NODE, Lane.STREAM, Nothing.class, Headway.class);
+
     private TransferCalls() {}
 
     static <Q extends Record> Call<Q, Outcome> errand(int code, String name, Lane lane, Class<Q> request) {
@@ -316,6 +320,8 @@ public final class TransferCalls {
     public record Ticket(@Tag(1) long id, @Tag(2) long bytes) {
         static final Ticket NONE = new Ticket(0, 0);
     }
+
+    public record Headway(@Tag(1) boolean isGettingOn) {}
 
     public record AskTaken(
             @Tag(1) Shard shard, @Tag(2) Key from, @Tag(3) Key to) {}

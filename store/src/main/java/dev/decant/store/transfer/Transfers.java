@@ -1,5 +1,6 @@
 package dev.decant.store.transfer;
 
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.NodeLoad;
@@ -48,6 +49,7 @@ public final class Transfers implements ShardCopier {
     private final Deliveries deliveries;
     private final Dock dock;
     private final Shelf shelf;
+    private final Throughput throughput;
     private final ComparedPieces compared;
     private final Map<ReplicaId, LocalReplica> runs = new TreeMap<>();
     private final Map<ReplicaId, Leftover> leftovers = new TreeMap<>();
@@ -61,7 +63,8 @@ public final class Transfers implements ShardCopier {
         this.dock = new Dock(ports.loop(), ports.files(), limits);
         this.shelf = new Shelf(ports.loop(), ports.files(), limits);
         this.compared = new ComparedPieces(limits);
-        this.deliveries = new Deliveries(ports.loop(), limits);
+        this.deliveries = new Deliveries(ports.loop(), limits, this::isGettingOn);
+        this.throughput = new Throughput(ports.loop(), limits);
     }
 
     public void serve(Handlers nodeHandlers) {
@@ -71,6 +74,7 @@ public final class Transfers implements ShardCopier {
                 nodeHandlers,
                 TransferCalls.UPTIME,
                 nothing -> new Moment.Reading(clock, ports.loop().nanos() - began));
+        answer(nodeHandlers, TransferCalls.HEADWAY, nothing -> new TransferCalls.Headway(throughput.isGettingOn()));
         answer(nodeHandlers, TransferCalls.USAGE, ask -> usageOf(ask.groups()));
         answer(nodeHandlers, TransferCalls.POLICY, policy -> {
             NodeLoad load = ports.workers()
@@ -85,7 +89,7 @@ public final class Transfers implements ShardCopier {
         Workbench bench = benchOf(run);
         LogVerifier verifier = new LogVerifier(bench, deliveries, compared);
         PieceSender sender = new PieceSender(bench, deliveries, shelf, verifier);
-        PieceReceiver receiver = new PieceReceiver(bench, dock);
+        PieceReceiver receiver = new PieceReceiver(bench, dock, throughput);
         Salvage salvage = new Salvage(bench);
         Carrier carrier = new Carrier(bench, receiver, salvage);
         leftovers.put(run.self().id(), new Leftover(bench, carrier, salvage));
@@ -197,6 +201,14 @@ public final class Transfers implements ShardCopier {
                                 TransferCalls.RESTORE,
                                 new TransferCalls.Restore(it.shard(), from.self(), Optional.empty()),
                                 from::isOpen)));
+    }
+
+    private CompletableFuture<Boolean> isGettingOn(Holder receiver) {
+        return quorums.level().hasReached(FormatLevel.V5)
+                ? quorums.peers()
+                        .call(receiver.node(), TransferCalls.HEADWAY, Call.NOTHING, limits.probeEvery())
+                        .handle((answer, failure) -> failure == null && answer.isGettingOn())
+                : CompletableFuture.completedFuture(false);
     }
 
     private Workbench benchOf(LocalReplica run) {
