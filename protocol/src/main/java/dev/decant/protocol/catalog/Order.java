@@ -105,7 +105,7 @@ public record Order(
     }
 
     /**
-     * What the operator asked for. All but the last only delay steps.
+     * What the operator asked for. All but the last only delay steps, and {@code hold} also has gets ask the mirror.
      *
      * @param priority the greater leaves the queue first
      * @param batch the batch that the order is part of, or empty
@@ -145,6 +145,14 @@ public record Order(
 
     public boolean collects() {
         return terms.collect.isPresent();
+    }
+
+    /**
+     * Whether gets may ask the primary alone while this order's target is the mirror. Not if the move is held: it may wait for days,
+     * and must remain promotable if its source dies meanwhile.
+     */
+    public boolean letsGetsSkipMirror() {
+        return kind == Kind.MOVE && !terms.hold() && !collects();
     }
 
     public Order withTarget(Storage other) {

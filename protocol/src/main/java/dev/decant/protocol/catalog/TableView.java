@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param incarnation 0 unless the table may have been served
  * @param live the primary first; empty while the table has no primary
  * @param versionFloor see {@link Order}
+ * @param getsSkipMirror see {@link TableIncarnation#mayReadPrimaryAloneIn}
  * @param revertMark see {@link TableRestore#revertMark}
  * @param isRestoring whether it has no live storage only because its restore has not ended
  */
@@ -22,30 +23,31 @@ public record TableView(
         long versionFloor,
         MarkerFloors markers,
         Optional<Owed> owed,
+        boolean getsSkipMirror,
         TableHome home,
         long revertMark,
         boolean isRestoring) {
     public static final TableView NONE = new TableView(0, List.of(), 0);
 
     public TableView(int incarnation, List<Storage> live, long versionFloor) {
-        this(incarnation, live, versionFloor, MarkerFloors.NONE, Optional.empty());
+        this(incarnation, live, versionFloor, MarkerFloors.NONE, Optional.empty(), false);
     }
 
-    TableView(int incarnation, List<Storage> live, long versionFloor, MarkerFloors markers, Optional<Owed> owed) {
-        this(incarnation, live, versionFloor, markers, owed, TableHome.NONE, 0, false);
+    TableView(int incarnation, List<Storage> live, long versionFloor, MarkerFloors markers, Optional<Owed> owed, boolean getsSkipMirror) {
+        this(incarnation, live, versionFloor, markers, owed, getsSkipMirror, TableHome.NONE, 0, false);
     }
 
     static TableView restoring(int incarnation) {
-        return new TableView(incarnation, List.of(), 0, MarkerFloors.NONE, Optional.empty(), TableHome.NONE, 0, true);
+        return new TableView(incarnation, List.of(), 0, MarkerFloors.NONE, Optional.empty(), false, TableHome.NONE, 0, true);
     }
 
     TableView with(TableHome its, long mark) {
-        return live.isEmpty() ? this : new TableView(incarnation, live, versionFloor, markers, owed, its, mark, false);
+        return live.isEmpty() ? this : new TableView(incarnation, live, versionFloor, markers, owed, getsSkipMirror, its, mark, false);
     }
 
     /** For a retired site, which has no mover to make up for a loss, and is exported as it is. */
     public TableView owingNothing() {
-        return new TableView(incarnation, live, versionFloor, markers, Optional.empty(), home, revertMark, isRestoring);
+        return new TableView(incarnation, live, versionFloor, markers, Optional.empty(), false, home, revertMark, isRestoring);
     }
 
     /** What every new timestamp goes above. */
@@ -58,6 +60,11 @@ public record TableView(
         return revertMark == 0 || written.micros() > revertMark
                 ? written
                 : written.merge(Row.claiming(written.key(), revertMark + 1));
+    }
+
+    /** The least that a get, or a write's look at the key's version, has to ask. */
+    public List<Storage> askedByGets() {
+        return getsSkipMirror ? live.subList(0, 1) : live;
     }
 
     public Optional<Storage> primary() {

@@ -1,5 +1,6 @@
 package dev.decant.protocol.documents;
 
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.TableView;
 import dev.decant.protocol.port.BallotStore;
@@ -43,9 +44,22 @@ public final class LiveSet {
     }
 
     LiveSet(Ports ports, TableView view, WaitingRows waiting, Optional<FullStorages> ifFull) {
+        this(ports, view, view.live(), waiting, ifFull);
+    }
+
+    /**
+     * Only for {@link #read} and {@link #latest}, as it may lack the mirror. Movers of an earlier release would promote that without
+     * its source, so it has the mirror until the format level has risen.
+     */
+    static LiveSet forGets(Ports ports, TableView view, WaitingRows waiting, Optional<FullStorages> ifFull) {
+        boolean maySkip = view.getsSkipMirror() && ports.level().hasReached(FormatLevel.V5);
+        return new LiveSet(ports, view, maySkip ? view.askedByGets() : view.live(), waiting, ifFull);
+    }
+
+    private LiveSet(Ports ports, TableView view, List<Storage> storages, WaitingRows waiting, Optional<FullStorages> ifFull) {
         this.ports = ports;
         this.store = view.owed().map(ports.rows()::owing).orElse(ports.rows());
-        this.storages = view.live();
+        this.storages = storages;
         this.collected = view.markers().collected();
         this.waiting = waiting;
         this.ifFull = ifFull;

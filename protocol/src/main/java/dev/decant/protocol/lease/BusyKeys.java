@@ -62,10 +62,10 @@ final class BusyKeys {
         RowStore store = after.owed().map(rows::owing).orElse(rows);
         List<CompletableFuture<Void>> all = new ArrayList<>();
         for (Storage storage : after.live()) {
-            // In a storage that is live already, one key is enough to load its proofs.
-            int count = !before.live().contains(storage)
-                    ? keys.size()
-                    : before.owed().equals(after.owed()) ? 0 : 1;
+            boolean isNew = !before.live().contains(storage)
+                    || (!before.askedByGets().contains(storage) && after.askedByGets().contains(storage));
+            // In any other storage, one key is enough to load its proofs.
+            int count = isNew ? keys.size() : before.owed().equals(after.owed()) ? 0 : 1;
             all.add(Async.forEach(
                     keys.stream().limit(count).map(after::key).toList(),
                     AT_ONCE,
