@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
             PointsBench.class,
             IdleBench.class,
             WearBench.class,
-            RequestsBench.class,
+            RequestsBench.class, OutageBench.class,
             ReadsBench.class,
             RoundsBench.class,
             YcsbBench.class,
