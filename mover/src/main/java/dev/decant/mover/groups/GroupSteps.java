@@ -176,10 +176,6 @@ public final class GroupSteps implements StepWork {
     }
 
     private CompletableFuture<Void> carryLast(MoveTask task, TableIncarnation incarnation) {
-        // A get may have returned a failed write that only the source has, so no record shows that the mirror will do.
-        if (task.order().letsGetsSkipMirror() && settings.sites().size() + settings.retiredSites().size() > 1 && Safeguard.READ_SOURCE_IS_CARRIED.holds() && Safeguard.SWITCH_CARRY.holds()) {
-            return carry(task, incarnation, handovers);
-        }
         return Safeguard.SWITCH_CARRY.holds()
                 ? carryUnlessNeedless(
                         task,

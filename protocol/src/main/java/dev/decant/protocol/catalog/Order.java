@@ -105,7 +105,7 @@ public record Order(
     }
 
     /**
-     * What the operator asked for. All but the last only delay steps, and {@code hold} also has gets ask the mirror.
+     * What the operator asked for. All but the last only delay steps.
      *
      * @param priority the greater leaves the queue first
      * @param batch the batch that the order is part of, or empty
@@ -147,12 +147,9 @@ public record Order(
         return terms.collect.isPresent();
     }
 
-    /**
-     * Whether gets may ask the primary alone while this order's target is the mirror. Not if the move is held: it may wait for days,
-     * and must remain promotable if its source dies meanwhile.
-     */
+    /** Whether gets may ask the primary alone for a while: see {@link TableIncarnation#mayReadPrimaryAloneIn}. */
     public boolean letsGetsSkipMirror() {
-        return kind == Kind.MOVE && !terms.hold() && !collects();
+        return kind == Kind.MOVE && !collects();
     }
 
     public Order withTarget(Storage other) {

@@ -1,8 +1,5 @@
 package dev.decant.protocol.documents;
 
-import dev.decant.protocol.catalog.OrderState;
-import dev.decant.protocol.Safeguard;
-import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.catalog.Catalog;
@@ -38,20 +35,13 @@ record FullStorages(Catalog catalog, String site, String table) {
                 .thenApply(facts -> hasLeftAllBut(some, facts));
     }
 
-    /** Until this site has switched, some of its servers may not have heard of the promotion, and read the old primary alone. */
-    private boolean hasLeftAllBut(List<Storage> some, TableFacts facts) {
-        boolean mayBeReadAlone = Safeguard.READ_SOURCE_IS_REPAIRED.holds()
-                && promotionIn(facts).anyMatch(it -> it.order().letsGetsSkipMirror());
-        List<Storage> needed = (mayBeReadAlone ? facts.viewIn(site) : facts.view()).live();
-        return !needed.isEmpty() && some.containsAll(needed);
-    }
-
-    private static Stream<OrderState> promotionIn(TableFacts facts) {
-        return facts.current().stream().flatMap(it -> it.liveOrders().stream().limit(1));
+    private static boolean hasLeftAllBut(List<Storage> some, TableFacts facts) {
+        return !facts.view().live().isEmpty() && some.containsAll(facts.view().live());
     }
 
     private static boolean hasAnySiteSwitched(TableFacts facts) {
-        return promotionIn(facts)
+        return facts.current().stream()
+                .flatMap(it -> it.liveOrders().stream().limit(1))
                 .flatMap(it -> it.facts().stream())
                 .anyMatch(Fact.Switched.class::isInstance);
     }

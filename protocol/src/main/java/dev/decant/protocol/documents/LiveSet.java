@@ -48,8 +48,8 @@ public final class LiveSet {
     }
 
     /**
-     * Only for {@link #read} and {@link #latest}, as it may lack the mirror. Movers of an earlier release would promote that without
-     * its source, so it has the mirror until the format level has risen.
+     * Only for {@link #read} and {@link #latest}, as it may lack the mirror. Movers of an earlier release do not give COPIED to every
+     * site, so it has the mirror until the format level has risen.
      */
     static LiveSet forGets(Ports ports, TableView view, WaitingRows waiting, Optional<FullStorages> ifFull) {
         boolean maySkip = view.getsSkipMirror() && ports.level().hasReached(FormatLevel.V5);
