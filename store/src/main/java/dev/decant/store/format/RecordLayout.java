@@ -2,7 +2,6 @@ package dev.decant.store.format;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
@@ -14,12 +13,15 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The tagged fields of one record class, found once by reflection. */
+/**
+ * The tagged fields of one record class, found once by reflection. It reads them as fields, and not through their accessors: the JVM
+ * would generate and compile a class for each accessor, and box each number. So a record must not override an accessor. Journal 4262.
+ */
 final class RecordLayout {
     private static final int NUMBER = 0;
     private static final int DELIMITED = 2;
+    private static final int FEW = 4;
     private static final int MOST_REMEMBERED_BYTES = 256;
-    private static final Object[] NO_ARGUMENTS = {};
     private static final ClassValue<RecordLayout> LAYOUTS = new ClassValue<>() {
         @Override
         protected RecordLayout computeValue(Class<?> type) {
@@ -27,11 +29,30 @@ final class RecordLayout {
         }
     };
 
-    private record Field(int index, int tag, Method getter, boolean isList, boolean isOptional, ValueCodec codec) {
-        long prefix() {
-            return ((long) tag << 3) | (codec.isNumber() ? NUMBER : DELIMITED);
+    private enum Shape {
+        LONG,
+        INT,
+        BOOLEAN,
+        OBJECT,
+        OPTIONAL,
+        LIST;
+
+        static Shape of(Class<?> type) {
+            if (type.isPrimitive()) {
+                return type == long.class ? LONG : type == int.class ? INT : BOOLEAN;
+            }
+            return type == List.class ? LIST : type == Optional.class ? OPTIONAL : OBJECT;
         }
     }
+
+    /** @param absent what it reads as if it is left out. Null if it must be there */
+    private record Field(
+            int index,
+            long prefix,
+            java.lang.reflect.Field slot,
+            Shape shape,
+            ValueCodec codec,
+            @Nullable Object absent) {}
 
     private final String name;
     private final Constructor<?> constructor;
@@ -54,14 +75,7 @@ final class RecordLayout {
             if (tag == null || tag.value() < 1 || !tags.add(tag.value())) {
                 throw new IllegalStateException(name + "." + component.getName() + " needs a @Tag of its own");
             }
-            boolean isList = component.getType() == List.class;
-            boolean isOptional = component.getType() == Optional.class;
-            Class<?> element = isList || isOptional
-                    ? (Class<?>) ((ParameterizedType) component.getGenericType()).getActualTypeArguments()[0]
-                    : component.getType();
-            Method getter = component.getAccessor();
-            getter.setAccessible(true);
-            fields[i] = new Field(i, tag.value(), getter, isList, isOptional, ValueCodec.of(element));
+            fields[i] = fieldOf(component, i, tag.value());
         }
         try {
             constructor = type.getDeclaredConstructor(
@@ -69,6 +83,27 @@ final class RecordLayout {
             constructor.setAccessible(true);
         } catch (NoSuchMethodException e) {
             throw new IllegalStateException("every record has a canonical constructor", e);
+        }
+    }
+
+    private static Field fieldOf(RecordComponent component, int index, int tag) {
+        Shape shape = Shape.of(component.getType());
+        ValueCodec codec = ValueCodec.of(
+                shape == Shape.LIST || shape == Shape.OPTIONAL
+                        ? (Class<?>) ((ParameterizedType) component.getGenericType()).getActualTypeArguments()[0]
+                        : component.getType());
+        try {
+            java.lang.reflect.Field slot = component.getDeclaringRecord().getDeclaredField(component.getName());
+            slot.setAccessible(true);
+            return new Field(
+                    index,
+                    ((long) tag << 3) | (codec.isNumber() ? NUMBER : DELIMITED),
+                    slot,
+                    shape,
+                    codec,
+                    shape == Shape.LIST ? List.of() : shape == Shape.OPTIONAL ? Optional.empty() : codec.absent());
+        } catch (NoSuchFieldException e) {
+            throw new IllegalStateException("every component of a record has a field", e);
         }
     }
 
@@ -85,27 +120,48 @@ final class RecordLayout {
     }
 
     private void writeFields(ByteSink out, Object record) {
-        for (Field field : fields) {
-            Object value;
-            try {
-                value = field.getter.invoke(record, NO_ARGUMENTS);
-            } catch (ReflectiveOperationException e) {
-                throw new IllegalStateException("cannot read a field of " + name, e);
-            }
-            if (field.isList) {
-                for (Object each : (List<?>) value) {
-                    write(out, field, each);
+        try {
+            for (Field field : fields) {
+                switch (field.shape) {
+                    case LONG -> writeUnlessZero(out, field, field.slot.getLong(record));
+                    case INT -> writeUnlessZero(out, field, field.slot.getInt(record));
+                    case BOOLEAN -> writeUnlessZero(out, field, field.slot.getBoolean(record) ? 1 : 0);
+                    case OBJECT, OPTIONAL, LIST -> writeUnlessAbsent(out, field, field.slot.get(record));
                 }
-            } else if (field.isOptional) {
-                ((Optional<?>) value).ifPresent(it -> write(out, field, it));
-            } else if (!value.equals(field.codec.absent())) {
-                write(out, field, value);
             }
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException("cannot read a field of " + name, e);
+        }
+    }
+
+    private static void writeUnlessZero(ByteSink out, Field field, long number) {
+        if (number != 0) {
+            out.varint(field.prefix);
+            out.varint(number);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // a shortcut for the empty list, and for other values that are left out
+    private static void writeUnlessAbsent(ByteSink out, Field field, Object value) {
+        if (value == field.absent && value != null) {
+            return;
+        }
+        if (field.shape == Shape.LIST) {
+            for (Object each : (List<?>) value) {
+                write(out, field, each);
+            }
+        } else if (field.shape == Shape.OPTIONAL) {
+            Object present = ((Optional<?>) value).orElse(null);
+            if (present != null) {
+                write(out, field, present);
+            }
+        } else if (field.absent == null || !value.equals(field.absent)) {
+            write(out, field, value);
         }
     }
 
     private static void write(ByteSink out, Field field, Object value) {
-        out.varint(field.prefix());
+        out.varint(field.prefix);
         if (field.codec.isNumber()) {
             field.codec.write().accept(out, value);
         } else {
@@ -125,16 +181,19 @@ final class RecordLayout {
         Object[] values = new Object[fields.length];
         while (in.hasRemaining()) {
             long prefix = ValueCodec.varint(in);
-            Field field = find(prefix >>> 3);
-            if (field == null || field.prefix() != prefix) {
+            Field field = find(prefix);
+            if (field == null) {
                 skip(in, prefix);
             } else {
-                add(values, field, field.codec.read().apply(field.codec.isNumber() ? in : ValueCodec.delimited(in)));
+                add(values, field, readValue(in, field));
             }
         }
         for (Field field : fields) {
             if (values[field.index] == null) {
-                values[field.index] = absent(field);
+                if (field.absent == null) {
+                    throw new IllegalArgumentException(name + " lacks its field " + field.slot.getName());
+                }
+                values[field.index] = field.absent;
             }
         }
         try {
@@ -146,24 +205,32 @@ final class RecordLayout {
         }
     }
 
+    /** A value that has a length is read in place, as if the buffer ended with it. */
+    private static Object readValue(ByteBuffer in, Field field) {
+        if (field.shape == Shape.LONG) {
+            return ValueCodec.varint(in);
+        }
+        if (field.codec.isNumber()) {
+            return field.codec.read().apply(in);
+        }
+        int limit = in.limit();
+        int length = ValueCodec.length(in);
+        int end = in.position() + length;
+        Object value = field.codec.read().apply(in.limit(end));
+        in.limit(limit).position(end);
+        return value;
+    }
+
     @SuppressWarnings("unchecked") // Only this method fills a list's slot.
     private static void add(Object[] values, Field field, Object value) {
-        if (field.isList) {
+        if (field.shape == Shape.LIST) {
             if (values[field.index] == null) {
-                values[field.index] = new ArrayList<>();
+                values[field.index] = new ArrayList<>(FEW);
             }
             ((List<Object>) values[field.index]).add(value);
         } else {
-            values[field.index] = field.isOptional ? Optional.of(value) : value;
+            values[field.index] = field.shape == Shape.OPTIONAL ? Optional.of(value) : value;
         }
-    }
-
-    private Object absent(Field field) {
-        Object absent = field.isList ? List.of() : field.isOptional ? Optional.empty() : field.codec.absent();
-        if (absent == null) {
-            throw new IllegalArgumentException(name + " lacks its field " + field.getter.getName());
-        }
-        return absent;
     }
 
     private void skip(ByteBuffer in, long prefix) {
@@ -178,9 +245,9 @@ final class RecordLayout {
         }
     }
 
-    private @Nullable Field find(long tag) {
+    private @Nullable Field find(long prefix) {
         for (Field field : fields) {
-            if (field.tag == tag) {
+            if (field.prefix == prefix) {
                 return field;
             }
         }

@@ -27,6 +27,25 @@ record ValueCodec(
         @Nullable Object absent,
         BiConsumer<ByteSink, Object> write,
         Function<ByteBuffer, Object> read) {
+    /** Found at its first use, as a record may contain its own kind. Threads may race here, and find the same. */
+    private static final class Nested {
+        private final Class<?> type;
+        private @Nullable RecordLayout layout;
+
+        Nested(Class<?> type) {
+            this.type = type;
+        }
+
+        RecordLayout layout() {
+            RecordLayout known = layout;
+            if (known == null) {
+                known = RecordLayout.of(type);
+                layout = known;
+            }
+            return known;
+        }
+    }
+
     static ValueCodec of(Class<?> type) {
         if (type == long.class || type == Long.class) {
             return number(0L, it -> (Long) it, it -> it);
@@ -54,11 +73,8 @@ record ValueCodec(
         } else if (type == LogVector.class) {
             return packed(LogVector.class, (out, it) -> it.write(out), LogVector::read);
         } else if (type.isRecord()) {
-            return new ValueCodec(
-                    false,
-                    null,
-                    (out, it) -> RecordLayout.of(type).write(out, it),
-                    in -> RecordLayout.of(type).read(in));
+            Nested nested = new Nested(type);
+            return new ValueCodec(false, null, (out, it) -> nested.layout().write(out, it), in -> nested.layout().read(in));
         }
         throw new IllegalStateException(type + " has no tagged encoding");
     }
@@ -87,13 +103,19 @@ record ValueCodec(
 
     /** Takes a length, and that many bytes, which are not copied. */
     static ByteBuffer delimited(ByteBuffer in) {
+        int length = length(in);
+        ByteBuffer part = in.slice(in.position(), length);
+        in.position(in.position() + length);
+        return part;
+    }
+
+    /** Takes a length, which the buffer has room for. */
+    static int length(ByteBuffer in) {
         long length = varint(in);
         if (length < 0 || length > in.remaining()) {
             throw new IllegalArgumentException("a length of " + length);
         }
-        ByteBuffer part = in.slice(in.position(), (int) length);
-        in.position(in.position() + (int) length);
-        return part;
+        return (int) length;
     }
 
     private static String text(ByteBuffer in) {
