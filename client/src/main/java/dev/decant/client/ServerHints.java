@@ -1,5 +1,12 @@
 package dev.decant.client;
 
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.Iterator;
+import java.util.HashMap;
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
@@ -29,9 +36,10 @@ public final class ServerHints {
     private static final Pattern FORM =
             Pattern.compile("([0-3][0-9a-f]{15}) ([0-4][0-9a-f]{15}) (\\S+) ?((?:[\\w.*+-]|%\\p{XDigit}{2}){0,1000}+)");
     private static final long FRESH_NANOS = Duration.ofSeconds(30).toNanos();
-    private static final int MOST_RANGES = 100_000;
+    private static final int MOST_RANGES = 200_000;
+    private static final int RECENT_KEYS = 16;
 
-    /** @param servers none if nothing is known, or no server is there */
+    /** @param servers the one to prefer comes first. None if nothing is known, or no server is there */
     public record Hint(List<URI> servers, boolean shouldAsk) {
         public static final Hint NONE = new Hint(List.of(), false);
         private static final Hint UNKNOWN = new Hint(List.of(), true);
@@ -43,6 +51,7 @@ public final class ServerHints {
 
     private final List<URI> servers;
     private final Map<String, Ranges> byTable = new ConcurrentHashMap<>();
+    private final AtomicLongArray recentKeys = new AtomicLongArray(RECENT_KEYS);
     private int ranges;
 
     public ServerHints(List<URI> servers) {
@@ -61,7 +70,39 @@ public final class ServerHints {
         Map.Entry<Long, Range> found = known.byStart.floorEntry(hash);
         return found == null || hash >= found.getValue().to
                 ? Hint.UNKNOWN
-                : new Hint(found.getValue().servers, System.nanoTime() - found.getValue().learntAt > FRESH_NANOS);
+                : new Hint(inOrderFor(hash, found.getValue().servers), System.nanoTime() - found.getValue().learntAt > FRESH_NANOS);
+    }
+
+    /**
+     * A key keeps to one server, so that only two of its three replicas need it in their caches. Not so a key that this client has just
+     * asked for: every client might be doing that, which would be too much for one server.
+     */
+    private List<URI> inOrderFor(long hash, List<URI> beside) {
+        if (beside.size() < 2) {
+            return beside;
+        }
+        boolean isHot = recentKeys.getAndSet((int) (hash % RECENT_KEYS), hash) == hash;
+        List<URI> order = new ArrayList<>(beside);
+        Collections.rotate(order, isHot ? ThreadLocalRandom.current().nextInt(order.size()) : Long.hashCode(hash));
+        return order;
+    }
+
+    /** Ranges that are in use are learnt anew all the time, so these are the tables that have been used least lately. */
+    private void forgetOlderHalf() {
+        long now = System.nanoTime();
+        Map<String, Long> ages = new HashMap<>();
+        byTable.forEach((table, known) -> ages.put(
+                table,
+                known.byStart.values().stream()
+                        .mapToLong(it -> now - it.learntAt)
+                        .min()
+                        .orElse(Long.MAX_VALUE)));
+        Iterator<String> oldest = ages.keySet().stream()
+                .sorted(Comparator.<String, Long>comparing(ages::get).reversed())
+                .iterator();
+        while (ranges > MOST_RANGES / 2 && oldest.hasNext()) {
+            ranges -= byTable.remove(oldest.next()).byStart.size();
+        }
     }
 
     public synchronized void learn(String table, String header) {
@@ -70,16 +111,16 @@ public final class ServerHints {
             return;
         }
         if (ranges >= MOST_RANGES) {
-            byTable.clear();
-            ranges = 0;
+            forgetOlderHalf();
         }
         String separator = URLDecoder.decode(parts.group(4), UTF_8);
-        NavigableMap<Long, Range> byStart = byTable.compute(
-                        table,
-                        (name, old) -> old != null && old.separator.equals(separator)
-                                ? old
-                                : new Ranges(separator, new ConcurrentSkipListMap<>()))
-                .byStart;
+        Ranges known = byTable.get(table);
+        if (known == null || !known.separator.equals(separator)) {
+            ranges -= known == null ? 0 : known.byStart.size();
+            known = new Ranges(separator, new ConcurrentSkipListMap<>());
+            byTable.put(table, known);
+        }
+        NavigableMap<Long, Range> byStart = known.byStart;
         long from = Long.parseLong(parts.group(1), 16);
         long to = Long.parseLong(parts.group(2), 16);
         List<String> hosts = List.of(parts.group(3).split(",", -1));
@@ -92,6 +133,8 @@ public final class ServerHints {
                         to,
                         servers.stream()
                                 .filter(it -> it.getHost() != null && hosts.contains(it.getHost()))
+                                // Clients may list their servers in any order, and must still choose the same.
+                                .sorted()
                                 .toList(),
                         System.nanoTime()));
     }

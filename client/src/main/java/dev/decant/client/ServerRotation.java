@@ -33,11 +33,9 @@ final class ServerRotation {
         return advance();
     }
 
-    /** One of these that is not resting, or else the next. */
+    /** The first of these that is not resting, or else the next. */
     synchronized URI nextOf(List<URI> preferred) {
-        int first = preferred.isEmpty() ? 0 : ThreadLocalRandom.current().nextInt(preferred.size());
-        for (int i = 0; i < preferred.size(); i++) {
-            URI server = preferred.get((first + i) % preferred.size());
+        for (URI server : preferred) {
             if (takes(server)) {
                 return server;
             }

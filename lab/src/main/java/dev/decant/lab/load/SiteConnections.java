@@ -203,8 +203,7 @@ public final class SiteConnections implements AutoCloseable {
         if (preferred.isEmpty()) {
             return any;
         }
-        Server near = requireNonNull(
-                byUrl.get(preferred.get(ThreadLocalRandom.current().nextInt(preferred.size()))));
+        Server near = requireNonNull(byUrl.get(preferred.get(0)));
         return near.burden() - BUSY < any.burden() ? near : any;
     }
 

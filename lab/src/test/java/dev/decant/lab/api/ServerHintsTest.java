@@ -1,5 +1,9 @@
 package dev.decant.lab.api;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Collections;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.client.ServerHints;
@@ -24,6 +28,7 @@ import org.junit.jupiter.api.Test;
 
 /** What a server tells, as the client reads it. Group N has one replica, on the host hN. */
 class ServerHintsTest implements GroupViews {
+    private static final String WHOLE = "0000000000000000 4000000000000000";
     private static final List<URI> SERVERS = IntStream.range(0, 8)
             .mapToObj(it -> URI.create("http://h" + it + ":8080"))
             .toList();
@@ -50,6 +55,37 @@ class ServerHintsTest implements GroupViews {
                 assertThat(client.about("t" + separator, key).servers()).containsExactly(SERVERS.get((int) group));
             }
             assertThat(asked).isEqualTo(4);
+        }
+    }
+
+    @Test
+    void allClientsSendAKeyToOneServerUnlessTheyAskForItAgainAndAgain() {
+        List<URI> reversed = new ArrayList<>(SERVERS);
+        Collections.reverse(reversed);
+        List<ServerHints> clients = List.of(new ServerHints(SERVERS), new ServerHints(reversed));
+        clients.forEach(it -> it.learn("t", WHOLE + " h1,h2,h3"));
+        Set<URI> ofMany = new HashSet<>();
+        Set<URI> ofOne = new HashSet<>();
+        for (int i = 0; i < 200; i++) {
+            URI first = clients.get(0).about("t", "k" + i).servers().get(0);
+            assertThat(clients.get(1).about("t", "k" + i).servers()).startsWith(first);
+            ofMany.add(first);
+        }
+        for (int i = 0; i < 200; i++) {
+            ofOne.add(clients.get(0).about("t", "hot").servers().get(0));
+        }
+        assertThat(ofMany).isEqualTo(ofOne).hasSize(3);
+    }
+
+    @Test
+    void aClientThatHasNoMoreRoomForgetsOnlyTheTablesThatItHasNotUsedLately() {
+        ServerHints client = new ServerHints(SERVERS);
+        for (int table = 0; table <= 200_000; table++) {
+            client.learn("t" + table, WHOLE + " h1");
+        }
+        assertThat(client.about("t0", "k").shouldAsk()).isTrue();
+        for (int table = 130_000; table <= 200_000; table++) {
+            assertThat(client.about("t" + table, "k").servers()).hasSize(1);
         }
     }
 
