@@ -1890,6 +1890,7 @@ components:
                     down: {type: array, items: {type: string}}
                     catchingUp: {type: array, items: {type: string}}
                     full: {type: array, items: {type: string}, description: The nodes that refuse writes for want of room.}
+                    slow: {type: array, items: {type: string}, description: "The nodes that answer, but take a second for a report, or five times as long as the others for the gets of the answering server. Gets go around them."}
                     failuresToOutage: {type: integer, description: "How many more nodes must fail, at the least, for some documents to lose their quorum."}
               name: {type: string}
               newsAgeSeconds: {type: [number, "null"], description: Null if it has never been heard from.}

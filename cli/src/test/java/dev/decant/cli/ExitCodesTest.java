@@ -300,6 +300,8 @@ class ExitCodesTest {
                 .doesNotContain("outage");
         answers("GET /v1/status", status.formatted(",'full':[]"));
         assertThat(decant("status").exits(OK).out()).doesNotContain("full");
+        answers("GET /v1/status", status.formatted(",'full':[],'slow':['hot-2']"));
+        assertThat(decant("status").exits(OK).out()).contains("3/3 up", "slow: hot-2");
     }
 
     @Test

@@ -1,12 +1,5 @@
 package dev.decant.client;
 
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.Iterator;
-import java.util.HashMap;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
@@ -15,11 +8,18 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -70,7 +70,9 @@ public final class ServerHints {
         Map.Entry<Long, Range> found = known.byStart.floorEntry(hash);
         return found == null || hash >= found.getValue().to
                 ? Hint.UNKNOWN
-                : new Hint(inOrderFor(hash, found.getValue().servers), System.nanoTime() - found.getValue().learntAt > FRESH_NANOS);
+                : new Hint(
+                        inOrderFor(hash, found.getValue().servers),
+                        System.nanoTime() - found.getValue().learntAt > FRESH_NANOS);
     }
 
     /**

@@ -22,6 +22,7 @@ public record Status(
      * A ring's storage nodes in one site.
      *
      * @param full those that refuse writes for want of room
+     * @param slow those that answer, but far later than they should
      * @param failuresToOutage how many more must fail, at the least, for some documents to lose their quorum
      */
     public record Ring(
@@ -30,7 +31,13 @@ public record Status(
             List<String> down,
             List<String> catchingUp,
             List<String> full,
-            int failuresToOutage) {}
+            List<String> slow,
+            int failuresToOutage) {
+        /** Servers of release 0.7.0 name no slow nodes. */
+        public Ring {
+            slow = slow == null ? List.of() : slow;
+        }
+    }
 
     /**
      * An API server or a mover.

@@ -122,7 +122,10 @@ public final class StatusVerb implements Runnable {
                 .toList();
         String all = Stream.concat(
                         named("not ready", unready),
-                        site.rings().stream().flatMap(ring -> Stream.concat(trouble(ring), named("full", ring.full()))))
+                        site.rings().stream()
+                                .flatMap(ring -> Stream.concat(
+                                        trouble(ring),
+                                        Stream.concat(named("full", ring.full()), named("slow", ring.slow())))))
                 .collect(Collectors.joining("; "));
         return all.isEmpty() ? null : all;
     }

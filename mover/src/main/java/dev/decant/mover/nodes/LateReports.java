@@ -44,6 +44,11 @@ public final class LateReports {
         return all;
     }
 
+    /** Whether its latest reports have taken a second or more. */
+    public boolean isLate(NodeRef node) {
+        return late.containsKey(node.name());
+    }
+
     private void watch(NodeRef node) {
         int[] prompt = {0};
         Async.detach(Async.bestEffort(Async.repeatWhile(() -> prompt[0] < PROMPT_ANSWERS, () -> {

@@ -33,21 +33,31 @@ public record TableView(
         this(incarnation, live, versionFloor, MarkerFloors.NONE, Optional.empty(), false);
     }
 
-    TableView(int incarnation, List<Storage> live, long versionFloor, MarkerFloors markers, Optional<Owed> owed, boolean getsSkipMirror) {
+    TableView(
+            int incarnation,
+            List<Storage> live,
+            long versionFloor,
+            MarkerFloors markers,
+            Optional<Owed> owed,
+            boolean getsSkipMirror) {
         this(incarnation, live, versionFloor, markers, owed, getsSkipMirror, TableHome.NONE, 0, false);
     }
 
     static TableView restoring(int incarnation) {
-        return new TableView(incarnation, List.of(), 0, MarkerFloors.NONE, Optional.empty(), false, TableHome.NONE, 0, true);
+        return new TableView(
+                incarnation, List.of(), 0, MarkerFloors.NONE, Optional.empty(), false, TableHome.NONE, 0, true);
     }
 
     TableView with(TableHome its, long mark) {
-        return live.isEmpty() ? this : new TableView(incarnation, live, versionFloor, markers, owed, getsSkipMirror, its, mark, false);
+        return live.isEmpty()
+                ? this
+                : new TableView(incarnation, live, versionFloor, markers, owed, getsSkipMirror, its, mark, false);
     }
 
     /** For a retired site, which has no mover to make up for a loss, and is exported as it is. */
     public TableView owingNothing() {
-        return new TableView(incarnation, live, versionFloor, markers, Optional.empty(), false, home, revertMark, isRestoring);
+        return new TableView(
+                incarnation, live, versionFloor, markers, Optional.empty(), false, home, revertMark, isRestoring);
     }
 
     /** What every new timestamp goes above. */

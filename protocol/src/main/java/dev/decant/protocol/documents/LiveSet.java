@@ -1,8 +1,8 @@
 package dev.decant.protocol.documents;
 
-import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.TableView;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.LatestVersion;
@@ -56,7 +56,8 @@ public final class LiveSet {
         return new LiveSet(ports, view, maySkip ? view.askedByGets() : view.live(), waiting, ifFull);
     }
 
-    private LiveSet(Ports ports, TableView view, List<Storage> storages, WaitingRows waiting, Optional<FullStorages> ifFull) {
+    private LiveSet(
+            Ports ports, TableView view, List<Storage> storages, WaitingRows waiting, Optional<FullStorages> ifFull) {
         this.ports = ports;
         this.store = view.owed().map(ports.rows()::owing).orElse(ports.rows());
         this.storages = storages;

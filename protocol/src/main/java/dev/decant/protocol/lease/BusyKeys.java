@@ -63,7 +63,8 @@ final class BusyKeys {
         List<CompletableFuture<Void>> all = new ArrayList<>();
         for (Storage storage : after.live()) {
             boolean isNew = !before.live().contains(storage)
-                    || (!before.askedByGets().contains(storage) && after.askedByGets().contains(storage));
+                    || (!before.askedByGets().contains(storage)
+                            && after.askedByGets().contains(storage));
             // In any other storage, one key is enough to load its proofs.
             int count = isNew ? keys.size() : before.owed().equals(after.owed()) ? 0 : 1;
             all.add(Async.forEach(

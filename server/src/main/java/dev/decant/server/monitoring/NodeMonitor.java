@@ -174,12 +174,18 @@ public final class NodeMonitor {
                 .flatMap(group -> group.holders().stream().filter(it -> !group.isSuperseded(it.id())))
                 .collect(Collectors.groupingBy(it -> it.node().name(), Collectors.counting()));
         Map<String, List<NodeStatus>> byRing = new TreeMap<>();
+        Set<String> slow = store.quorums().slowAmong(asked);
         for (NodeRef node : asked) {
             Standing.Stage stage = standings.of(node).stage();
             int held = replicas.getOrDefault(node.name(), 0L).intValue();
             if (held > 0 || !stage.isRemoved()) {
                 byRing.computeIfAbsent(node.ring(), first -> new ArrayList<>())
-                        .add(NodeStatus.of(node, stage, held, reports.get(node.name())));
+                        .add(NodeStatus.of(
+                                node,
+                                stage,
+                                held,
+                                reports.get(node.name()),
+                                slow.contains(node.name()) || late.isLate(node)));
             }
         }
         return new Look(

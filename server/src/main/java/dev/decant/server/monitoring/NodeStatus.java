@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param state {@link #UP}, {@link #CATCHING_UP}, {@link #DRAINING}, {@link #DRAINED}, or {@link #DOWN}, which is also how a node looks that is beyond a cut or has a failed disk
  * @param replicas those that it holds or is getting
  * @param isFull whether any of them refuses rows for want of room
+ * @param isSlow whether it answers, but far later than it should
  * @param release null if it does not answer
  */
 public record NodeStatus(
@@ -22,6 +23,7 @@ public record NodeStatus(
         Standing.Stage stage,
         int replicas,
         boolean isFull,
+        boolean isSlow,
         @Nullable String release,
         Figures figures) {
     public static final String UP = "up";
@@ -46,7 +48,8 @@ public record NodeStatus(
         public static final Figures UNKNOWN = new Figures(-1, -1, -1, -1, -1, -1);
     }
 
-    static NodeStatus of(NodeRef node, Standing.Stage stage, int replicas, NodeCalls.@Nullable Report report) {
+    static NodeStatus of(
+            NodeRef node, Standing.Stage stage, int replicas, NodeCalls.@Nullable Report report, boolean isSlow) {
         Figures figures = report == null
                 ? Figures.UNKNOWN
                 : new Figures(
@@ -65,6 +68,7 @@ public record NodeStatus(
                 stage,
                 replicas,
                 isFull,
+                isSlow && report != null,
                 report == null ? null : report.release().isEmpty() ? Release.UNTOLD.name() : report.release(),
                 figures);
     }

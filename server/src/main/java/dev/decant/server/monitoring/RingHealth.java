@@ -8,7 +8,13 @@ import java.util.List;
  * @param failuresToOutage how many more nodes must fail, at the least, for some rows to lose their quorum
  */
 public record RingHealth(
-        String name, int nodes, List<String> down, List<String> catchingUp, List<String> full, int failuresToOutage) {
+        String name,
+        int nodes,
+        List<String> down,
+        List<String> catchingUp,
+        List<String> full,
+        List<String> slow,
+        int failuresToOutage) {
 
     static RingHealth of(String name, List<NodeStatus> nodes, int failuresToOutage) {
         return new RingHealth(
@@ -17,6 +23,7 @@ public record RingHealth(
                 named(nodes, NodeStatus.DOWN),
                 named(nodes, NodeStatus.CATCHING_UP),
                 nodes.stream().filter(NodeStatus::isFull).map(NodeStatus::name).toList(),
+                nodes.stream().filter(NodeStatus::isSlow).map(NodeStatus::name).toList(),
                 failuresToOutage);
     }
 

@@ -74,7 +74,11 @@ record ValueCodec(
             return packed(LogVector.class, (out, it) -> it.write(out), LogVector::read);
         } else if (type.isRecord()) {
             Nested nested = new Nested(type);
-            return new ValueCodec(false, null, (out, it) -> nested.layout().write(out, it), in -> nested.layout().read(in));
+            return new ValueCodec(
+                    false,
+                    null,
+                    (out, it) -> nested.layout().write(out, it),
+                    in -> nested.layout().read(in));
         }
         throw new IllegalStateException(type + " has no tagged encoding");
     }

@@ -8,8 +8,10 @@ import dev.decant.store.call.Peers;
 import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
+import dev.decant.store.format.NodeRef;
 import dev.decant.store.port.StoreLimits;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -42,6 +44,11 @@ public final class Quorums {
     /** From now on a replica on this host is the first to be asked, so that its documents cross no network. */
     public void runsOn(String host) {
         polling.choice().prefer(host);
+    }
+
+    /** The names of those that have lately answered this process's gets far more slowly than the others of their ring and site. */
+    public Set<String> slowAmong(List<NodeRef> nodes) {
+        return polling.choice().slowAmong(nodes);
     }
 
     /** See {@link MissedTime}. It counts a quorum's answers before the caller gets them. */

@@ -2,11 +2,14 @@ package dev.decant.store.quorum;
 
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
+import dev.decant.store.format.NodeRef;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,11 @@ final class ReplicaChoice {
 
     private static final int SLOW_TIMES = 2;
     private static final int OWING_TIMES = 3;
+
+    /** Operators are told only of a node that is far slower than one which is merely passed over. */
+    private static final int SHOWN_TIMES = 5;
+
+    private static final long SHOWN_SLACK_NANOS = Duration.ofMillis(10).toNanos();
 
     private final LongSupplier nanos;
     private final Map<String, NodePace> paces = new HashMap<>();
@@ -83,6 +91,29 @@ final class ReplicaChoice {
             }
         }
         return isSmall && quorum == Group.FULL_SEATS - 1 && asksThird(order, usual, now) ? Group.FULL_SEATS : quorum;
+    }
+
+    /** See {@link Quorums#slowAmong}. */
+    Set<String> slowAmong(List<NodeRef> nodes) {
+        Map<List<String>, Map<String, Long>> byRing = new HashMap<>();
+        for (NodeRef node : nodes) {
+            NodePace pace = paces.get(node.name());
+            if (pace != null) {
+                pace.forgetIfOld(nanos.getAsLong());
+                if (pace.usualNanos() > 0) {
+                    byRing.computeIfAbsent(List.of(node.site(), node.ring()), first -> new HashMap<>())
+                            .put(node.name(), pace.usualNanos());
+                }
+            }
+        }
+        Set<String> slow = new TreeSet<>();
+        for (Map<String, Long> ring : byRing.values()) {
+            long middle = ring.values().stream().sorted().toList().get((ring.size() - 1) / 2);
+            ring.keySet().stream()
+                    .filter(name -> ring.getOrDefault(name, 0L) > SHOWN_TIMES * middle + SHOWN_SLACK_NANOS)
+                    .forEach(slow::add);
+        }
+        return slow;
     }
 
     private static boolean asksThird(NodePace[] order, long usual, long now) {

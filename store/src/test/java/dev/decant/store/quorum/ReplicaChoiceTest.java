@@ -109,6 +109,19 @@ class ReplicaChoiceTest {
         assertThat(asked()).containsExactly(0, 1);
     }
 
+    @Test
+    void onlyANodeThatIsFarSlowerThanTheOthersIsShownAsSlowAndNotForEver() {
+        List<NodeRef> nodes = HOLDERS.stream().map(Holder::node).toList();
+        answers(0, Duration.ofMillis(5), 60);
+        assertThat(choice.slowAmong(nodes)).isEmpty();
+
+        answers(0, Duration.ofMillis(50), 20);
+        assertThat(choice.slowAmong(nodes)).containsExactly("n0");
+
+        now += Duration.ofMinutes(1).toNanos();
+        assertThat(choice.slowAmong(nodes)).isEmpty();
+    }
+
     private NodePace pace(int seat) {
         return choice.paceOf(HOLDERS.get(seat));
     }
