@@ -20,6 +20,11 @@ import java.util.Optional;
 public final class Lines {
     static final Call<Reads, Pages> READ =
             new Call<>(40, "read-lines", Call.Callee.VOTER, Network.Lane.CLIENT, Reads.class, Pages.class);
+    /** The same call, for a caller that decodes each page when it gets to it. */
+    static Call<Reads, UnreadPages> readInParts() {
+        return new Call<>(READ.code(), READ.name(), READ.callee(), READ.lane(), Reads.class, UnreadPages.class);
+    }
+
     /** Answers once one of the partitions has changed, or its patience has run out. */
     static final Call<Watch, Changed> WATCH =
             new Call<>(41, "watch-lines", Call.Callee.VOTER, Network.Lane.STREAM, Watch.class, Changed.class);
@@ -54,6 +59,9 @@ public final class Lines {
 
     /** @param pages of the first reads, in their order: at least one, and no more once they have a page's worth of bytes */
     record Pages(@Tag(1) List<Page> pages) {}
+
+    /** It has the same bytes as {@link Pages}. */
+    record UnreadPages(@Tag(1) List<byte[]> pages) {}
 
     /** The partitions go by their hashes. The run and the count are those of the last answer. */
     record Watch(

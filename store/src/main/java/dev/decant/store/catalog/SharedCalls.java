@@ -2,11 +2,14 @@ package dev.decant.store.catalog;
 
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.Tagged;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.quorum.QuorumRows;
 import dev.decant.store.quorum.Quorums;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,15 +20,20 @@ import java.util.concurrent.CompletableFuture;
 final class SharedCalls {
     private static final int MOST_READS = 128;
 
+    /** An answer's further pages are decoded in turns of their own, or a server's requests would wait for all of them. */
+    private static final int PAGES_AT_ONCE = 4;
+
     private record Place(String site, Shard shard) {}
 
     private record Write(Place place, boolean original) {}
 
+    private final ProtocolLoop loop;
     private final Quorums quorums;
-    private final TurnBatches<Place, Lines.Read, List<Answer<Lines.Pages>>> reads;
+    private final TurnBatches<Place, Lines.Read, List<Answer<Lines.UnreadPages>>> reads;
     private final TurnBatches<Write, List<Row>, Void> writes;
 
     SharedCalls(ProtocolLoop loop, Quorums quorums, QuorumRows rows, StoreLimits limits) {
+        this.loop = loop;
         this.quorums = quorums;
         this.reads = new TurnBatches<>(loop, MOST_READS, this::ask);
         // At most a page, so that sharing never parts the rows of one write.
@@ -53,6 +61,9 @@ final class SharedCalls {
         Place place = new Place(site, read.shard());
         // Routines that fall due together read together, and so go on together.
         return reads.share(place, read, 1)
+                .thenCompose(share -> share.index() < PAGES_AT_ONCE
+                        ? CompletableFuture.completedFuture(share)
+                        : Async.whenFree(loop, share))
                 .thenCompose(share -> share.result().stream()
                                 .allMatch(
                                         it -> share.index() < it.body().pages().size())
@@ -61,17 +72,26 @@ final class SharedCalls {
                         : ask(place, List.of(read)).thenApply(quorum -> pagesAt(0, quorum)));
     }
 
-    static List<Answer<Lines.Page>> pagesAt(int index, List<Answer<Lines.Pages>> answers) {
+    /** Nearly always the replicas' pages are the same, and are then decoded only once. */
+    private static List<Answer<Lines.Page>> pagesAt(int index, List<Answer<Lines.UnreadPages>> answers) {
+        byte[] firstBytes = answers.get(0).body().pages().get(index);
+        Lines.Page first = Tagged.decode(Lines.Page.class, firstBytes);
         return answers.stream()
-                .map(it -> new Answer<>(it.from(), it.voice(), it.body().pages().get(index)))
+                .map(it -> {
+                    byte[] bytes = it.body().pages().get(index);
+                    return new Answer<>(
+                            it.from(),
+                            it.voice(),
+                            Arrays.equals(bytes, firstBytes) ? first : Tagged.decode(Lines.Page.class, bytes));
+                })
                 .toList();
     }
 
-    private CompletableFuture<List<Answer<Lines.Pages>>> ask(Place place, List<Lines.Read> all) {
+    private CompletableFuture<List<Answer<Lines.UnreadPages>>> ask(Place place, List<Lines.Read> all) {
         Lines.Reads request = new Lines.Reads(all);
         long group = place.shard.group();
         return place.site.equals(quorums.peers().site())
-                ? quorums.askFew(group, all.get(0).partition().hashCode(), Lines.READ, request, request)
-                : quorums.askAll(group, place.site, Lines.READ, request);
+                ? quorums.askFew(group, all.get(0).partition().hashCode(), Lines.readInParts(), request, request)
+                : quorums.askAll(group, place.site, Lines.readInParts(), request);
     }
 }

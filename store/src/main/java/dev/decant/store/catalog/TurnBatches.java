@@ -73,7 +73,8 @@ final class TurnBatches<K, I, R> {
     private Batch begin(K key) {
         Batch batch = new Batch();
         open.put(key, batch);
-        loop.execute(() -> {
+        // It leaves after the pages that have arrived, whose readers may each have a next item for it.
+        loop.whenFree(() -> {
             // Closed first: a read that joined it later could miss a write that was acknowledged before that read
             // began.
             open.remove(key, batch);
