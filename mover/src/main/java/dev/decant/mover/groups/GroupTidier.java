@@ -234,7 +234,7 @@ public final class GroupTidier {
                 .toList();
         long restarted = runs.stream().filter(run -> !before.contains(run)).count();
         // An earlier mover may have seen a replica restart that has not answered this one yet.
-        long unseen = holders.size() - runs.size();
+        int unseen = holders.size() - runs.size();
         if (restarted > 0 && runs.size() >= group.quorum() && restarted + unseen >= group.quorum()) {
             audited.put(group.id(), runs);
             lost.suspect(
