@@ -1672,6 +1672,7 @@ components:
         pinned: {type: boolean, description: Whether policies and proposed plans leave it alone.}
         bytes: {type: [integer, "null"], description: "With `sizes=true`: an estimate of one copy's size, or null if its nodes did not answer."}
         restoring: {type: boolean, description: "Whether it is being restored from a bucket, and is not whole in this site yet. Its documents get `503` until then."}
+        restoreWaitingFor: {type: [string, "null"], description: "Only of one table that is described: what keeps its restore from going on, in words for a person."}
         restoreFailed: {type: [string, "null"], description: "Why it cannot become whole."}
         neverServed: {type: boolean, description: "Whether this site is sure to have acknowledged no write to it. A table that has no primary may have some, if the site has lost its catalog's disks."}
     Backup:
@@ -2099,7 +2100,7 @@ components:
         - {const: backup-damaged, title: "409", description: "The point's own manifest is damaged or missing."}
         - {const: other-separator, title: "409", description: "The point's table has another key separator."}
         - {const: revert-in-progress, title: "409", description: "Another revert of the table has not ended."}
-        - {const: table-restoring, title: "409", description: "The table can be moved once it has been restored in every site."}
+        - {const: table-restoring, title: "409", description: "The table cannot be moved until it has been restored in every site. Nor can it be exported, once it is deleted or its site retired, unless it was whole there."}
         - {const: too-many-backups, title: "409", description: "A cluster has at most 1,000 backups."}
         - {const: too-many-open, title: "409", description: "The backup or table has 32 points, checks or reverts that have not ended."}
         - {const: write-pending, title: "503", description: "A plain put or delete is not stored yet, but comes before every write that begins later in this site, and so undoes none."}

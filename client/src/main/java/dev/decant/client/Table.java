@@ -30,6 +30,7 @@ public record Table(
         String home,
         boolean restoring,
         @Nullable String restoreFailed,
+        @Nullable String restoreWaitingFor,
         boolean pinned) {
     /** Every site decides the table's conditions for itself, so two of them can both win. */
     public static final String ANY_HOME = "any";

@@ -297,6 +297,10 @@ class BackupsTest {
         assertThatThrownBy(() ->
                         ask(role -> role.moves().start(TableRef.named(name), moveTo("hot", Optional.empty()), "test")))
                 .hasMessageContaining("restored");
+        ask(role -> role.tables().delete(TableRef.named(name), Duration.ofDays(1), Optional.empty(), "test"));
+        assertThatThrownBy(() ->
+                        ask(role -> role.documents().leaseless().scanDeleted(TableRef.named(name), KeySpan.ALL, 10)))
+                .hasMessageContaining("never became whole");
     }
 
     @Test
@@ -335,6 +339,22 @@ class BackupsTest {
         assertThat(revert.state()).isEqualTo(JobOutcome.State.FAILED);
         assertThat(revert.cause()).contains(file);
         assertThat(withVersions()).isEqualTo(before);
+    }
+
+    @Test
+    void aRestoreWaitsWhileTheDisksAreNearlyFull() {
+        deploy();
+        String point = point();
+        world.nodes().nodes().forEach(it -> it.drive().setCrowded(true));
+        String name = beginRestore(choiceOf(point));
+        world.runFor(Duration.ofSeconds(30));
+
+        Optional<String> cause = ask(role -> role.backups().restoreWaitingFor(TableRef.of(name, 1)));
+        assertThat(cause).contains("room on the disks of placement cold");
+
+        world.nodes().nodes().forEach(it -> it.drive().setCrowded(false));
+        await(() -> !status(deployment.servers().get(0), name).isRestoring());
+        assertThat(withVersions(deployment.servers().get(0), name)).isEqualTo(withVersions());
     }
 
     @Test
@@ -399,9 +419,16 @@ class BackupsTest {
     void aRevertRevivesNothingWhoseLaterDeletionHasBeenCollected() {
         deploy();
         String point = point();
-        bucket.setFaults(Duration.ofMillis(5), 0);
-        String id = ask(role -> role.backups().beginRevert(TABLE, choiceOf(point), false, Optional.empty()));
+        // The bucket goes away after the server has found the point, and before a mover can read it.
+        deployment.movers().forEach(it -> it.machine().crash());
+        CompletableFuture<String> begun = deployment
+                .servers()
+                .get(0)
+                .ask(role -> role.backups().beginRevert(TABLE, choiceOf(point), false, Optional.empty()));
+        world.runFor(Duration.ofMillis(500));
         bucket.setDown(true);
+        deployment.movers().forEach(SimulatedProcess::recover);
+        String id = world.await(begun);
         delete("k0");
         world.runFor(Duration.ofSeconds(5));
         move("cold", Optional.of(Duration.ofSeconds(1)));

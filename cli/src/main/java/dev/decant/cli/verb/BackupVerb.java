@@ -117,7 +117,7 @@ public final class BackupVerb extends BucketBackupVerbs implements Callable<Void
     private List<SavedTable> selectedTables() {
         List<Table> listed =
                 session.client().tables().list(options.table == null ? options.prefix : options.table).stream()
-                        .filter(it -> options.selects(it.name()) && !it.neverServed())
+                        .filter(it -> options.selects(it.name()) && !it.neverServed() && !it.restoring())
                         .toList();
         long deadline = System.nanoTime() + READY_WITHIN.toNanos();
         List<SavedTable> tables = listed.stream()

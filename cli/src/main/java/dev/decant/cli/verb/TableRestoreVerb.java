@@ -57,7 +57,7 @@ final class TableRestoreVerb implements Runnable {
                 it -> it.restoreFailed() != null || (it.primary() != null && !it.restoring()),
                 it -> it.primary() == null
                         ? TableVerbs.creation(it)
-                        : Reading.of(it.restoring() ? "restoring" : "ready"));
+                        : new Reading(it.restoring() ? "restoring" : "ready", null, it.restoreWaitingFor()));
         if (table.restoreFailed() != null) {
             throw ExitCode.FAILED.because("the restore of " + name + " failed: " + table.restoreFailed());
         }

@@ -319,7 +319,11 @@ public final class TableVerbs {
                 .field("pinned", table.pinned() ? "yes" : null)
                 .row("usage", usage);
         if (table.restoring() || table.restoreFailed() != null) {
-            columns.row("restore", table.restoreFailed() == null ? "under way" : "failed: " + table.restoreFailed());
+            columns.row(
+                    "restore",
+                    table.restoreFailed() == null
+                            ? "waiting for " + Objects.requireNonNullElse(table.restoreWaitingFor(), "its rows")
+                            : "failed: " + table.restoreFailed());
         }
         if (table.keySeparator() != null) {
             columns.row("key separator", table.keySeparator());

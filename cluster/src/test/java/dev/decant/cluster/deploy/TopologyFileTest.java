@@ -3,6 +3,7 @@ package dev.decant.cluster.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.decant.bucket.BucketConfig;
 import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceProcess;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +60,27 @@ class TopologyFileTest {
         assertThatThrownBy(() -> TopologyFile.read(file))
                 .isInstanceOf(ClusterException.class)
                 .hasMessageContaining(message);
+    }
+
+    @Test
+    void aSiteMayReachABucketAtItsOwnAddress(@TempDir Path dir) throws IOException {
+        String everywhere =
+                "buckets: {main: {endpoint: 'http://127.0.0.1:1', bucket: decant, accessKey: a, secretKey: s}}\n";
+        String own = "    buckets: {main: {folder: /mnt/main}}\n";
+        Path file = dir.resolve("topology.yaml");
+
+        assertThat(TopologyFile.read(Files.writeString(file, everywhere + ALIASED))
+                        .topology()
+                        .buckets()
+                        .get("no"))
+                .isEqualTo(Map.of("main", BucketConfig.at("http://127.0.0.1:1", "decant", "a", "s")));
+        assertThat(TopologyFile.read(Files.writeString(file, everywhere + ALIASED + own))
+                        .topology()
+                        .buckets()
+                        .get("no"))
+                .isEqualTo(Map.of("main", BucketConfig.inFolder("/mnt/main")));
+        assertThatThrownBy(() -> TopologyFile.read(Files.writeString(file, ALIASED + own)))
+                .hasMessageContaining("not listed under buckets");
     }
 
     private static final String ALIASED = """

@@ -60,7 +60,7 @@ final class PointsBench implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Table table = new Table(TABLE, "hot", 16, (int) (megabytes * 1e6 / Workload.BYTES_PER_DOC));
-        ClusterShape shape = setup.shape();
+        ClusterShape shape = setup.shape().frugal(false);
         shape.bucket().inOwnFolder();
         try (Seaweed seaweed = seaweedFolder == null ? null : new Seaweed(seaweedFolder)) {
             if (seaweed != null) {

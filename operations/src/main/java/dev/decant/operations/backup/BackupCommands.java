@@ -283,6 +283,22 @@ public final class BackupCommands {
         });
     }
 
+    /** What a table that is being restored waits for, if its mover has said so. */
+    public CompletableFuture<Optional<String>> restoreWaitingFor(TableRef table) {
+        return board.jobs(ports.metadata()::read)
+                .thenCompose(jobs -> Async.map(
+                        jobs.stream()
+                                .filter(it -> it.kind() == BackupJob.Kind.RESTORE
+                                        && it.table().equals(table))
+                                .toList(),
+                        job -> board.outcome(job.kind(), job.subject(), job.id())))
+                .thenApply(said -> said.stream()
+                        .flatMap(Optional::stream)
+                        .map(JobOutcome::cause)
+                        .filter(it -> !it.isEmpty())
+                        .findFirst());
+    }
+
     private static void requireSeparator(PointManifest.Entry saved, String separator) {
         if (!saved.separator().equals(separator)) {
             throw new RequestRefused(

@@ -35,6 +35,7 @@ final class TableRestorer {
     private final JobRun run;
     private final BackupBench bench;
     private final TableRef table;
+    private final RestorePace pace;
     private final Supplier<BarrierRepair> repairs;
 
     TableRestorer(JobRun run, Supplier<BarrierRepair> repairs) {
@@ -42,6 +43,7 @@ final class TableRestorer {
         this.bench = run.bench();
         this.table = run.job().table();
         this.repairs = repairs;
+        this.pace = new RestorePace(bench);
     }
 
     /** Whether nothing is left to do. A job is written before its creation, which may land late or never. */
@@ -79,12 +81,13 @@ final class TableRestorer {
 
     private CompletableFuture<Void> fill(BackupSource source) {
         BackupShelf shelf = bench.shelf(source.bucket());
-        return shelf.read(source.manifest(), PointManifest.class)
+        return run.announce()
+                .thenCompose(announced -> run.persist(() -> shelf.read(source.manifest(), PointManifest.class)))
                 .thenCompose(point -> {
                     PointManifest.Entry entry = point.table(source.table()).orElseThrow();
                     return shelf.reading(
                             entry,
-                            shelf.read(entry)
+                            run.persist(() -> shelf.read(entry))
                                     .thenCompose(chain -> FileLoads.of(run, source.bucket())
                                             .thenCompose(loads -> loadAll(
                                                     source,
@@ -121,8 +124,8 @@ final class TableRestorer {
     /** Like any write, it counts only if the live storages are the same afterwards. Only a racing creation can change them. */
     private CompletableFuture<Void> load(
             FileLoads loads, PointManifest point, PointManifest.Entry entry, SavedFile file) {
-        return live().thenCompose(live -> bench.counts()
-                .now()
+        return live().thenCompose(live -> pace.admit(live.get(0), file)
+                .thenCompose(admitted -> bench.counts().now())
                 .thenCompose(now -> loads.load(
                         entry, file, live, point.recounts(now, bench.settings().retiredSites())))
                 .thenCompose(loaded -> live())

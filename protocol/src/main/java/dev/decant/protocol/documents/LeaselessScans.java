@@ -2,6 +2,7 @@ package dev.decant.protocol.documents;
 
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.catalog.TableView;
@@ -111,6 +112,7 @@ public final class LeaselessScans {
     private CompletableFuture<TableView> afterRetirement(TableRef table) {
         return catalog.load(table.name())
                 .thenApply(facts -> table.in(facts)
+                        .map(it -> requireWhole(facts, it))
                         .map(it -> it.primary().isEmpty()
                                 ? new TableView(it.number(), it.everLive(sites.remaining()), it.versionFloor())
                                 : withoutFarMirrors(it))
@@ -141,9 +143,21 @@ public final class LeaselessScans {
                         .filter(incarnation -> table.allows(incarnation.number()))
                         .findFirst()
                         .flatMap(TableIncarnation::retained)
+                        .map(it -> requireWhole(facts, it))
                         .orElseThrow(() -> new RequestRefused(
                                 RequestRefused.Kind.NOT_FOUND,
                                 "table-not-found",
                                 "no deleted table " + table + " is retained")));
+    }
+
+    /** The site has acknowledged no write to such a table, and a part of its rows must not pass for all. */
+    private TableIncarnation requireWhole(TableFacts facts, TableIncarnation table) {
+        if (facts.restoreOf(table).isAwaitedIn(sites.facts().site())) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.CONFLICT,
+                    "table-restoring",
+                    "the restore of table " + facts.table() + " never became whole in this site");
+        }
+        return table;
     }
 }

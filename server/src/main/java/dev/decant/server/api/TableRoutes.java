@@ -94,6 +94,8 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
 
     record Sized(@JsonUnwrapped TableJson table, @Nullable Long bytes) {}
 
+    record Waiting(@JsonUnwrapped TableJson table, @Nullable String restoreWaitingFor) {}
+
     record Deleted(String name, Duration retain) {}
 
     record Retained(String name, String id, Instant deletedAt, String deletedBy, Duration retain) {
@@ -192,9 +194,12 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
 
     private CompletableFuture<Reply> describe(ApiCall call) {
         return tables.describe(call.table())
-                .thenCombine(
-                        pins.between(call.table(), call.table()),
-                        (table, pinned) -> Reply.json(200, TableJson.of(table, pinned, call.grant())));
+                .thenCompose(table -> pins.between(call.table(), call.table())
+                        .thenApply(pinned -> TableJson.of(table, pinned, call.grant()))
+                        .thenCompose(json -> table.isRestoring()
+                                ? backups.restoreWaitingFor(table.table())
+                                        .thenApply(cause -> Reply.json(200, new Waiting(json, cause.orElse(null))))
+                                : CompletableFuture.completedFuture(Reply.json(200, json))));
     }
 
     private CompletableFuture<Reply> listDeleted(ApiCall call) {

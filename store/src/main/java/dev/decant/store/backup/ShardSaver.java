@@ -39,11 +39,15 @@ final class ShardSaver {
     /** So many times the keys of a carry's page. A key that is in two pages is saved twice. */
     private static final int PAGES_OF_KEYS = 16;
 
+    /** Before compression. A file is built in the heap, and a restore reads it there. */
+    private static final int MOST_FILE_BYTES = 8 << 20;
+
     private final NodePorts ports;
     private final StoreLimits limits;
     private final LocalReplica run;
     private final Save save;
     private final Shard shard;
+    private final long fileBytes;
     private final BooleanSupplier wanted;
     private final List<SavedFile> files = new ArrayList<>();
 
@@ -54,6 +58,7 @@ final class ShardSaver {
         this.save = save;
         this.shard = save.shard();
         this.wanted = wanted;
+        this.fileBytes = Math.min(MOST_FILE_BYTES, limits.pieceBytes());
     }
 
     /** @param room bounds the files that the node has in its memory */
@@ -125,7 +130,7 @@ final class ShardSaver {
 
     private Optional<RowFile.Built> fileOf(ReplicaSnapshot snapshot, Iterator<Key> keys) {
         RowFile.Builder file = new RowFile.Builder(ports.buckets().compressor());
-        while (keys.hasNext() && file.weight() < limits.pieceBytes()) {
+        while (keys.hasNext() && file.weight() < fileBytes) {
             snapshot.get(shard, keys.next()).ifPresent(row -> file.add(intact(row)));
         }
         return file.build();
@@ -137,7 +142,7 @@ final class ShardSaver {
         return paced(PRIORITY.forBytes(run.lastSizeOf(shard).orElse(Long.MAX_VALUE)), () -> {
                     RowFile.Builder file = new RowFile.Builder(ports.buckets().compressor());
                     snapshot.scan(shard, save.from(), shard.range().to(), row -> {
-                        if (file.weight() >= limits.pieceBytes()) {
+                        if (file.weight() >= fileBytes) {
                             cut[0] = row.key();
                             return false;
                         }
