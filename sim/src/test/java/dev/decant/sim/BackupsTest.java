@@ -350,7 +350,7 @@ class BackupsTest {
         world.runFor(Duration.ofSeconds(30));
 
         Optional<String> cause = ask(role -> role.backups().restoreWaitingFor(TableRef.of(name, 1)));
-        assertThat(cause).contains("room on the disks of placement cold");
+        assertThat(cause.orElseThrow()).startsWith("room on the disk of node east-");
 
         world.nodes().nodes().forEach(it -> it.drive().setCrowded(false));
         await(() -> !status(deployment.servers().get(0), name).isRestoring());

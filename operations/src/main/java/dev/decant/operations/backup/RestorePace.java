@@ -3,14 +3,17 @@ package dev.decant.operations.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.mover.agreement.AgreementBoard;
-import dev.decant.protocol.port.Capacity;
 import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.port.Unavailable;
-import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.backup.SavedFile;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.catalog.StoreClient;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -59,29 +62,44 @@ final class RestorePace {
         nextTurn = now + bench.settings().limits().lately().multipliedBy(4).toNanos();
     }
 
-    /** By the same reserve as a fill's. */
+    /** By the same reserve as a fill's. A machine that does not answer holds nothing up. */
     private CompletableFuture<Void> requireRoom(Storage primary, long bytes) {
         Set<Long> groups = primary.runs().stream().map(Storage.Run::group).collect(Collectors.toSet());
-        Capacity capacity = bench.ports().capacity();
-        return capacity.seating(primary.placement())
+        return bench.ports()
+                .capacity()
+                .seating(primary.placement())
                 .thenCompose(seating -> seating.isMeasured()
                         ? completedFuture(seating.groups().stream()
                                 .filter(it -> groups.contains(it.group()))
                                 .flatMap(it -> it.hosts().stream())
-                                .filter(Seating.Host::hasAnswered)
-                                .allMatch(it -> it.takes(bytes)))
-                        : capacity.disk(primary.placement()).thenApply(disk -> hasRoom(disk, bytes)))
-                .thenAccept(hasRoom -> {
-                    if (!hasRoom) {
-                        throw new Unavailable(
-                                "room on the disks of placement " + PlacementName.shorten(primary.placement()));
-                    }
-                });
+                                .toList())
+                        : askEachHostOf(primary.runs().get(0).group()))
+                .thenAccept(hosts -> hosts.stream()
+                        .filter(it -> it.hasAnswered() && !it.takes(bytes))
+                        .findFirst()
+                        .ifPresent(full -> {
+                            throw new Unavailable("room on the disk of node " + full.name());
+                        }));
     }
 
-    /** A placement that is in other sites only shows no disk here. */
-    private static boolean hasRoom(Capacity.Disk disk, long bytes) {
-        long capacity = disk.usedBytes() + disk.freeBytes();
-        return capacity == 0 || disk.freeBytes() - bytes * disk.copies() >= Seating.Host.reservedOf(capacity);
+    /** For a ring so small that each group is on all of its machines. */
+    private CompletableFuture<List<Seating.Host>> askEachHostOf(long group) {
+        StoreClient store = bench.store();
+        List<Seating.Host> hosts = new ArrayList<>();
+        return store.directory()
+                .usedBy(group, bench.settings().site())
+                .thenCompose(holders -> Async.map(
+                        holders,
+                        holder -> Async.bestEffort(store.quorums()
+                                .peers()
+                                .call(holder.node(), NodeCalls.REPORT, Call.NOTHING, LOOKS_EVERY)
+                                .thenAccept(report -> hosts.add(new Seating.Host(
+                                        holder.node().name(),
+                                        holder.site(),
+                                        report.usedBytes(),
+                                        report.freeBytes(),
+                                        0,
+                                        true))))))
+                .thenApply(asked -> hosts);
     }
 }
