@@ -115,6 +115,16 @@ tests:
         eval_time: 15m
         exp_samples: [{labels: '{alertname="DecantNoRoomToRebuild", ring="hot"}', value: 1}]
 
+  - name: one feed is not read, and another is slow
+    interval: 1m
+    input_series:
+      - {series: 'decant_feed_lag_seconds{site="a", feed="unread", instance="m1"}', values: 86400+60x20}
+      - {series: 'decant_feed_lag_seconds{site="a", feed="slow", instance="m1"}', values: 3600+0x20}
+    promql_expr_test:
+      - expr: count by (alertname, feed) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="DecantFeedBehind", feed="unread"}', value: 1}]
+
   - name: one move waits for a site, one is held, and one copies for an hour and then stops
     interval: 1m
     input_series:

@@ -68,6 +68,13 @@ groups:
         annotations:
           summary: "If a node of ring {{ $labels.ring }} in {{ $labels.site }} died, some of its replicas would fit on no other disk. Apply `decant plan rebalance`, or add nodes."
 
+      - alert: DecantFeedBehind
+        expr: min by (site, feed) (decant_feed_lag_seconds) > 24 * 3600
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Feed {{ $labels.feed }} in {{ $labels.site }} is over a day behind, and expires at seven. Start its readers, add more, or delete it."
+
       - alert: DecantRingOutage
         expr: max by (site, ring) (decant_ring_failures_to_outage) == 0
         labels: {severity: page}

@@ -1,5 +1,7 @@
 package dev.decant.server;
 
+import dev.decant.server.monitoring.FeedGauges;
+import dev.decant.operations.feeds.FeedLags;
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.MoverRole;
 import dev.decant.protocol.port.Aside;
@@ -29,6 +31,7 @@ final class MoverProcess implements ProcessRole {
     private final BackupGauges backupGauges;
     private final PeriodicTask reporting;
     private final PeriodicTask watchingNodes;
+    private final PeriodicTask watchingFeeds;
     private final RateDivision rates;
     private final TokenShares shares;
     private boolean reachesCatalog;
@@ -58,6 +61,9 @@ final class MoverProcess implements ProcessRole {
                 ports,
                 () -> SiteReports.EVERY,
                 () -> components.nodes().lookHere().thenAccept(nodeGauges::show));
+        FeedLags lags = new FeedLags(components.store(), limits);
+        FeedGauges feedGauges = new FeedGauges(components.meters());
+        watchingFeeds = new PeriodicTask(ports, lags::rest, () -> lags.look().thenAccept(feedGauges::show));
     }
 
     private CompletableFuture<Void> report() {
@@ -98,6 +104,7 @@ final class MoverProcess implements ProcessRole {
         role.start();
         reporting.start();
         watchingNodes.start();
+        watchingFeeds.start();
     }
 
     @Override
@@ -114,6 +121,7 @@ final class MoverProcess implements ProcessRole {
     public CompletableFuture<?> stop() {
         reporting.stop();
         watchingNodes.stop();
+        watchingFeeds.stop();
         return role.stop();
     }
 }

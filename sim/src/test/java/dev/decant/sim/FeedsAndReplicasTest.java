@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.decant.mover.config.Limits;
+import dev.decant.operations.feeds.FeedLags;
 import dev.decant.mover.groups.LeftLogs;
 import dev.decant.operations.feeds.Feed;
 import dev.decant.operations.feeds.FeedQuery;
@@ -37,6 +39,30 @@ import org.junit.jupiter.api.Test;
 class FeedsAndReplicasTest extends FeedSite {
     FeedsAndReplicasTest() {
         super(StoreWorld.founded(1, SimulatedStore.Shape.of(3, StoreLimits.STANDARD), "east"));
+    }
+
+    @Test
+    void aFeedsLagIsTheAgeOfTheOldestWriteThatItHasNotPassed() {
+        Feed feed = feedOf("hot");
+        Feed ofAQuietTable = feedOf("cold");
+        FeedLags lags = new FeedLags(world.nodes().clientIn(0), Limits.STANDARD);
+        world.runFor(Duration.ofMinutes(2));
+        assertThat(world.await(lags.look())).containsOnlyKeys("hot", "cold").allSatisfy((name, it) -> assertThat(it)
+                .isZero());
+
+        put("hot", "old", 1);
+        world.runFor(Duration.ofMinutes(3));
+        put("hot", "new", 1);
+        consume(ofAQuietTable);
+
+        Map<String, Duration> behind = world.await(lags.look());
+        assertThat(behind.get("hot")).isBetween(Duration.ofSeconds(179), Duration.ofSeconds(190));
+        assertThat(behind.get("cold")).isZero();
+
+        consume(feed);
+        assertThat(world.await(lags.look()).get("hot")).isZero();
+        world.nodes().nodesOf("hot", 0).get(0).kill();
+        assertThat(world.await(lags.look()).get("hot")).isZero();
     }
 
     @Test

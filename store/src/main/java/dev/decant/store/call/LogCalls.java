@@ -37,13 +37,15 @@ public final class LogCalls {
     /**
      * @param reached what a reader who has dealt with all of these may add to its vector
      * @param isTooLate whether this replica no longer has all that was asked for. It then gives nothing
+     * @param oldestMicros when the replica logged its first entry beyond the vector, of any table, or zero if it has none or does not say
      */
     public record Entries(
             @Tag(1) List<Series> series,
             @Tag(2) LogVector reached,
             @Tag(3) boolean hasMore,
-            @Tag(4) boolean isTooLate) {
-        public static final Entries TOO_LATE = new Entries(List.of(), LogVector.EMPTY, false, true);
+            @Tag(4) boolean isTooLate,
+            @Tag(64) long oldestMicros) {
+        public static final Entries TOO_LATE = new Entries(List.of(), LogVector.EMPTY, false, true, 0);
     }
 
     /** Entries at consecutive positions of one log, from the position {@code first}. */

@@ -236,8 +236,8 @@ public interface StoreLimits {
         return Duration.ofDays(14);
     }
 
-    /** The cap on one replica's logs. */
+    /** The cap on one replica's logs. At some 60 bytes an entry, it holds seven days of 1,900 writes a second. */
     default long logBytes() {
-        return 8L << 30;
+        return 64L << 30;
     }
 }

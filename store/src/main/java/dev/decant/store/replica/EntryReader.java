@@ -33,13 +33,14 @@ final class EntryReader {
     LogCalls.Entries read() {
         isTooLate = snapshot.trimmedBeyond(ask.since()).stream().anyMatch(this::isWanted);
         findUnread();
+        long oldest = unread.isEmpty() ? 0 : unread.get(0).micros;
         while (!unread.isEmpty() && !isCut && !isTooLate) {
             long log = unread.remove(0).log;
             snapshot.chunks(log, ask.since().at(log), (last, chunk) -> take(log, last, chunk));
         }
         return isTooLate
                 ? LogCalls.Entries.TOO_LATE
-                : new LogCalls.Entries(found, isCut ? reached : snapshot.vector(), isCut, false);
+                : new LogCalls.Entries(found, isCut ? reached : snapshot.vector(), isCut, false, oldest);
     }
 
     /** The oldest first, as a later log's milestones count only once the earlier ones are read. A wrong clock only makes them count later. */

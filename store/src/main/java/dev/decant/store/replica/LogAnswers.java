@@ -44,7 +44,7 @@ final class LogAnswers {
         return hasLoggedBeyond(ask.since()) || !ask.since().covers(core.state().trimmed())
                 ? core.read(
                         snapshot -> new EntryReader(snapshot, ask, core.limits().pageBytes()).read())
-                : completedFuture(new LogCalls.Entries(List.of(), core.state().vector(), false, false));
+                : completedFuture(new LogCalls.Entries(List.of(), core.state().vector(), false, false, 0));
     }
 
     private boolean hasLoggedBeyond(LogVector since) {
