@@ -298,9 +298,13 @@ abstract class OperationCases {
 
     @Test
     void alertsAndTheDashboardUseOnlyMetricsThatExist() throws IOException {
+        api.put("/v1/feeds/watched", "{'tablePrefix':'watched-'}").expect(200);
         String metrics = await(
                 () -> String.join("\n", scrapes()),
-                it -> it.contains("decant_agreement_age_seconds") && it.contains("decant_disk_used_bytes"));
+                it -> it.contains("decant_agreement_age_seconds")
+                        && it.contains("decant_disk_used_bytes")
+                        && it.contains("decant_feed_lag_seconds{"));
+        api.delete("/v1/feeds/watched").expect(200);
         for (String file : List.of("alerts.yaml", "dashboard.json")) {
             assertThat(Pattern.compile("\\b(decant|process)_\\w+")
                             .matcher(Files.readString(MONITORING.resolve(file)))
@@ -326,7 +330,7 @@ abstract class OperationCases {
     private List<String> scrapes() {
         List<ClusterProcess> movers = cluster.processes(Role.MOVER);
         api.get("/healthz");
-        return List.of(api.get("/metrics").text(), metricsOf(movers.get(movers.size() - 1)));
+        return List.of(api.get("/metrics").text(), metricsOf(movers.get(0)), metricsOf(movers.get(movers.size() - 1)));
     }
 
     private String metricsOf(ClusterProcess mover) {

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class FeedLags {
     private static final int GROUPS_AT_ONCE = 8;
-    private static final Duration LEAST_REST = Duration.ofMinutes(1);
+    private static final Duration LEAST_REST = Duration.ofSeconds(15);
 
     /** A look costs a call for each feed and group. This keeps it under a hundred a second. */
     private static final Duration REST_PER_CALL = Duration.ofMillis(10);

@@ -59,8 +59,14 @@ class SlowJoinsTest {
 
     @Test
     void butKeepsTheLastCopyOfAPiece() {
-        drainAmidAFill(call ->
-                call.call().kind().equals(TransferCalls.LOAD) && !call.address().equals("east-hot1"));
+        drainAmidAFill(call -> {
+            boolean isForJoiner = call.address().equals("east-hot1");
+            // A successor copies whichever replica answers it first, and a copy of this one would have the piece too.
+            if (isForJoiner && call.call().kind().name().equals("ping")) {
+                call.holdAnswer(send -> world.timeline().after(ofMillis(50).toNanos(), send));
+            }
+            return call.call().kind().equals(TransferCalls.LOAD) && !isForJoiner;
+        });
         assertThat(joiner.node().replicas()).hasSize(1);
 
         world.nodes().network().intercept(call -> false);

@@ -88,7 +88,7 @@ class CloneTest {
     void itBeginsAgainIfItWasAwayForLong() {
         stopAfter(8);
 
-        restartAfter(ofSeconds(120));
+        restartAfter(Duration.ofMinutes(2));
 
         assertThat(node.disk.setAside).isOne();
     }
