@@ -1,8 +1,7 @@
 package dev.decant.server;
 
-import dev.decant.server.monitoring.FeedGauges;
-import dev.decant.operations.feeds.FeedLags;
 import dev.decant.mover.config.Limits;
+import dev.decant.operations.feeds.FeedLags;
 import dev.decant.operations.role.MoverRole;
 import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.Ports;
@@ -13,6 +12,7 @@ import dev.decant.server.access.RateDivision;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.TokenShares;
 import dev.decant.server.monitoring.BackupGauges;
+import dev.decant.server.monitoring.FeedGauges;
 import dev.decant.server.monitoring.NodeGauges;
 import dev.decant.server.monitoring.SiteGauges;
 import dev.decant.server.monitoring.SiteReports;

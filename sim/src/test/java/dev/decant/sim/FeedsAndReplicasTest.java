@@ -7,9 +7,9 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
-import dev.decant.operations.feeds.FeedLags;
 import dev.decant.mover.groups.LeftLogs;
 import dev.decant.operations.feeds.Feed;
+import dev.decant.operations.feeds.FeedLags;
 import dev.decant.operations.feeds.FeedQuery;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.MetadataPartition;
@@ -47,8 +47,9 @@ class FeedsAndReplicasTest extends FeedSite {
         Feed ofAQuietTable = feedOf("cold");
         FeedLags lags = new FeedLags(world.nodes().clientIn(0), Limits.STANDARD);
         world.runFor(Duration.ofMinutes(2));
-        assertThat(world.await(lags.look())).containsOnlyKeys("hot", "cold").allSatisfy((name, it) -> assertThat(it)
-                .isZero());
+        assertThat(world.await(lags.look()))
+                .containsOnlyKeys("hot", "cold")
+                .allSatisfy((name, it) -> assertThat(it).isZero());
 
         put("hot", "old", 1);
         world.runFor(Duration.ofMinutes(3));

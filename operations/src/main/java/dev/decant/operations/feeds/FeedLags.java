@@ -43,8 +43,8 @@ public final class FeedLags {
         Map<String, Duration> lags = new TreeMap<>();
         calls = 0;
         return store.all()
-                .thenCompose(feeds -> Async.forEach(
-                        feeds, 1, feed -> lagOf(feed).thenAccept(lag -> lags.put(feed.name(), lag))))
+                .thenCompose(feeds ->
+                        Async.forEach(feeds, 1, feed -> lagOf(feed).thenAccept(lag -> lags.put(feed.name(), lag))))
                 .thenApply(looked -> lags);
     }
 

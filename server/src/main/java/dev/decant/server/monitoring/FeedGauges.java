@@ -17,7 +17,8 @@ public final class FeedGauges {
     public void show(Map<String, Duration> lags) {
         lag.register(
                 lags.entrySet().stream()
-                        .map(it -> MultiGauge.Row.of(Tags.of("feed", it.getKey()), it.getValue().toSeconds()))
+                        .map(it -> MultiGauge.Row.of(
+                                Tags.of("feed", it.getKey()), it.getValue().toSeconds()))
                         .toList(),
                 true);
     }
