@@ -1,23 +1,25 @@
 package dev.decant.budget;
 
 import java.util.Arrays;
+import java.util.OptionalDouble;
 
-/** Counts how much more often one kind of wait is slow beside background work than in its {@link Rests}. */
+/** Counts how much more often one kind of request is slow beside background work than in its {@link Rests}. */
 final class SlowShare {
     private static final int REMEMBERED = 2048;
-    private static final int LEAST_KNOWN = 40;
+    private static final int LEAST_KNOWN = 100;
 
-    /** A wait is slow if it takes a quarter longer than all but so few of those at rest. The 99th percentile would take minutes to measure. */
-    private static final double TAIL = 0.05;
+    /** The 98th percentile stands in for the 99th, which would take twice as long to measure. */
+    private static final double TAIL = 0.02;
 
-    private static final double TOLERATED_RATIO = 1.25;
+    /** It may grow so much. The rest of the limit of 1.25 is for what never rests, such as moves' steps. */
+    private static final double TOLERATED_RATIO = 1.2;
 
-    /** What a wait may grow by in any case, as it is only a part of a request's time. */
-    private static final long UNNOTICED_NANOS = 100_000;
+    private static final double LEAST_TOLERATED = TAIL / 4;
 
     private final long[] atRest = new long[REMEMBERED];
     private long known;
     private long slowNanos = Long.MAX_VALUE;
+    private double tolerated = LEAST_TOLERATED;
     private int working;
     private int slowWorking;
     private int resting;
@@ -35,20 +37,33 @@ final class SlowShare {
         }
     }
 
-    /** Gives this round's share of slow waits beside work, less that at rest. A noisy host raises both, and so leaves it at zero on average. */
-    double endRound() {
-        double excess =
-                working == 0 || resting == 0 ? 0 : (double) slowWorking / working - (double) slowResting / resting;
+    /** The excess at which the percentile has grown as far as it may. */
+    double tolerated() {
+        return tolerated;
+    }
+
+    /** Gives this round's share of slow requests beside work, less that at rest. A noisy host raises both, and so leaves it at zero on average. */
+    OptionalDouble endRound() {
+        OptionalDouble excess = working == 0 || resting == 0 || slowNanos == Long.MAX_VALUE
+                ? OptionalDouble.empty()
+                : OptionalDouble.of((double) slowWorking / working - (double) slowResting / resting);
         working = 0;
         slowWorking = 0;
         resting = 0;
         slowResting = 0;
+        return excess;
+    }
+
+    /** Sets anew what counts as slow. That takes a tenth of a millisecond. */
+    void review() {
         if (known >= LEAST_KNOWN) {
             long[] sorted = Arrays.copyOf(atRest, (int) Math.min(known, REMEMBERED));
             Arrays.sort(sorted);
-            slowNanos =
-                    (long) (TOLERATED_RATIO * (double) sorted[(int) ((1 - TAIL) * sorted.length)]) + UNNOTICED_NANOS;
+            long slow = (long) (TOLERATED_RATIO * (double) sorted[(int) ((1 - TAIL) * sorted.length)]);
+            double slowAnyway =
+                    (double) Arrays.stream(sorted).filter(it -> it > slow).count() / sorted.length;
+            slowNanos = slow;
+            tolerated = Math.max(LEAST_TOLERATED, TAIL - slowAnyway);
         }
-        return excess;
     }
 }

@@ -1,13 +1,12 @@
 package dev.decant.budget;
 
 import dev.decant.protocol.port.BackgroundPolicy;
+import dev.decant.protocol.port.BudgetUse;
 import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Bugs;
 import java.time.Duration;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -15,7 +14,7 @@ import java.util.function.IntSupplier;
 
 /**
  * This node's one budget for all that is not a request: copies, digests, compaction, and reclaiming. It begins
- * at what the requests leave of the machine, and {@link Steering} raises or lowers that by what clients feel of the work.
+ * at what the requests leave of the machine, and servers' {@link Steering} raises or lowers that by what clients feel of the work.
  *
  * <p>A background thread calls {@link #pay} for each small piece of work, holding nothing that a request or a flush
  * could need: the call can last as long as a hold.
@@ -53,13 +52,13 @@ public class WorkBudget {
     private static final long LITTLE_NANOS = Duration.ofMillis(10).toNanos();
 
     private static final Duration FILLS_LINGER = Duration.ofSeconds(4);
-    private static final Duration SAMPLE_EVERY = Duration.ofMillis(Rests.ROUND_MILLIS);
+    private static final Duration SAMPLE_EVERY = Duration.ofMillis(500);
     private static final double WEIGHT_OF_A_SAMPLE = 0.1;
 
     private final IntSupplier ownCores;
     private final WorkQueue queue = new WorkQueue();
     private final ClientSyncs clientSyncs = new ClientSyncs();
-    private final Steering steering = new Steering(System::currentTimeMillis);
+    private final Advice advice = new Advice();
     private final AtomicLong spentNanos = new AtomicLong();
     private final LongAdder requestCount = new LongAdder();
 
@@ -70,7 +69,7 @@ public class WorkBudget {
     private long sampledNanos;
     private long chargedNanos;
     private volatile boolean hasClients;
-    private volatile boolean isSteering;
+    private volatile BudgetUse use = BudgetUse.NONE;
 
     // A share of the machine, averaged over some seconds.
     private double requests;
@@ -81,24 +80,10 @@ public class WorkBudget {
     }
 
     /** Until then, as while the node catches up, nothing waits. */
-    public void start(Executor loop) {
-        LoopProbe probe = new LoopProbe(loop, steering);
-        probe.start();
-        sampleSoon(Executors.newSingleThreadScheduledExecutor(Pools.named("background-budget")), probe);
-    }
-
-    /** At the end of each round of the {@link Rests}. */
-    private void sampleSoon(ScheduledExecutorService timer, LoopProbe probe) {
+    public void start() {
         long every = SAMPLE_EVERY.toMillis();
-        long wait = every + every / 2 - (System.currentTimeMillis() + every / 2) % every;
-        var unused = timer.schedule(
-                Bugs.guarded(() -> {
-                    sampleSoon(timer, probe);
-                    sample();
-                    probe.setOn(isSteering);
-                }),
-                wait,
-                TimeUnit.MILLISECONDS);
+        Executors.newSingleThreadScheduledExecutor(Pools.named("background-budget"))
+                .scheduleWithFixedDelay(Bugs.guarded(this::sample), every, every, TimeUnit.MILLISECONDS);
     }
 
     /** Waits for a turn, and pays for work that another thread does. */
@@ -125,16 +110,15 @@ public class WorkBudget {
         return hasClients;
     }
 
-    /** A client's write has taken so long on this node. */
-    public void countWrite(long nanos) {
-        if (isSteering) {
-            steering.wrote(nanos);
-        }
+    /** Takes a server's advice, in percent of what the cores alone would allow. */
+    public BudgetUse advise(int percent) {
+        advice.add(percent);
+        return queue.isHeld() ? BudgetUse.NONE : use;
     }
 
     /** What {@link Steering} multiplies the budget by. */
     public double steeredPart() {
-        return steering.part();
+        return advice.part();
     }
 
     private void count(WorkPriority priority, long cpuNanos) {
@@ -206,9 +190,11 @@ public class WorkBudget {
         requests += WEIGHT_OF_A_SAMPLE * (Math.min(1, taken) - requests);
         ticks = now;
         boolean hadWork = spentSince > LITTLE_NANOS && !queue.isHeld();
-        steering.endRound(isSteering && hadWork, queue.hasDelayedAny());
+        boolean wantsMore = queue.hasDelayedAny();
+        advice.endSample();
         hasClients = counted >= LEAST_REQUESTS;
-        isSteering = hasClients && hadWork && policy.sharePercent() == 0;
+        boolean isSteering = hasClients && hadWork && policy.sharePercent() == 0;
+        use = !isSteering ? BudgetUse.NONE : wantsMore ? BudgetUse.WANTING : BudgetUse.WORKING;
         queue.setResting(isSteering);
         double left = Math.max(cores() * LEAST_PART_LEFT, cores() - cores * chargedNanos / machineNanos);
         // The budget is a mean over work and rests, or a busy node's moves would get less than their least share.
@@ -220,7 +206,7 @@ public class WorkBudget {
         double taken = Math.max(0, requests);
         boolean isAlone = ownCores.getAsInt() >= ticks.cores();
         double few = isAlone ? FEW_REQUESTS : FEW_REQUESTS_IF_SHARED;
-        double part = hasClients ? steering.part() : 1;
+        double part = hasClients ? advice.part() : 1;
         return policy.sharePercent() > 0
                 ? policy.sharePercent() / 100.0
                 : Math.max(

@@ -107,7 +107,7 @@ final class StorageProcess {
                 StatusPort::isLocal);
         StorageGauges.register(meters, () -> report, disks, files, workers, budget);
         ReleaseGauges.register(meters, node.level());
-        loop.execute(() -> budget.start(loop));
+        loop.execute(() -> budget.start());
     }
 
     /** Returns once a signal has stopped the node. */

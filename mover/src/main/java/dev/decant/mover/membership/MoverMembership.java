@@ -110,7 +110,8 @@ public final class MoverMembership {
     }
 
     private CompletableFuture<?> beat() {
-        byte[] value = encode(new Beat(List.copyOf(offered.values()), ownHighest.get()));
+        byte[] value =
+                encode(new Beat(List.copyOf(offered.values()), ownHighest.get()), level.hasReached(FormatLevel.V5));
         return runs.write(run, ++counter, value)
                 .thenCompose(written -> runs.read())
                 .thenCompose(seen -> {
@@ -148,9 +149,9 @@ public final class MoverMembership {
     }
 
     /** The priorities follow the passes, since earlier releases know only those. */
-    private byte[] encode(Beat beat) {
+    private static byte[] encode(Beat beat, boolean tellsPriorities) {
         RecordCodec.Out record = RecordCodec.out().list(beat.offers, (out, offer) -> offer.pass.write(out));
-        if (level.hasReached(FormatLevel.V5) && (beat.highest.isPresent() || !beat.offers.isEmpty())) {
+        if (tellsPriorities && (beat.highest.isPresent() || !beat.offers.isEmpty())) {
             record.optional(beat.highest, (out, it) -> out.number(it));
             beat.offers.forEach(offer -> record.optional(offer.priority, (out, it) -> out.number(it)));
         }

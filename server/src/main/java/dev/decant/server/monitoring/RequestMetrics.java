@@ -1,5 +1,6 @@
 package dev.decant.server.monitoring;
 
+import dev.decant.budget.Steering;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -33,6 +35,8 @@ public final class RequestMetrics {
     private final Counter opsNotYet;
     private final Histogram readMicros = new Histogram(2);
     private final Histogram writeMicros = new Histogram(2);
+
+    private Optional<Steering> steering = Optional.empty();
 
     public RequestMetrics(MeterRegistry meters) {
         this.meters = meters;
@@ -96,7 +100,15 @@ public final class RequestMetrics {
                 .register(meters);
     }
 
+    /** From now on the times of calls on documents steer the nodes' background work. */
+    public void steerBy(Steering nodes) {
+        steering = Optional.of(nodes);
+    }
+
     public void sample(boolean read, long nanos) {
+        if (steering.isPresent()) {
+            steering.get().count(read, nanos);
+        }
         (read ? readMicros : writeMicros).recordValue(nanos / 1000);
     }
 

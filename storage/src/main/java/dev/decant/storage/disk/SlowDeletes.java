@@ -27,10 +27,10 @@ final class SlowDeletes {
     private static final long STEP_NANOS = 300_000;
 
     /** So many times as long as a step took lies before the next. */
-    private static final int REST = 6;
+    private static final int REST = 3;
 
     /** The rest is cut short for this pace, or a slow disk's space would never come back. */
-    private static final long LEAST_BYTES_PER_SECOND = 48 << 20;
+    private static final long LEAST_BYTES_PER_SECOND = 96 << 20;
 
     /** No more than one part in so many of the free space waits here. */
     private static final int PARTS_OF_FREE_SPACE = 2;

@@ -7,6 +7,7 @@ import dev.decant.budget.Slices;
 import dev.decant.budget.WorkBudget;
 import dev.decant.os.FullCompiler;
 import dev.decant.protocol.port.BackgroundPolicy;
+import dev.decant.protocol.port.BudgetUse;
 import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.store.port.Workers;
@@ -98,8 +99,8 @@ public final class PacedWorkers implements Workers {
     }
 
     @Override
-    public void clientWrote(long nanos) {
-        budget.countWrite(nanos);
+    public BudgetUse advise(int percent) {
+        return budget.advise(percent);
     }
 
     /** The paced pieces that have not begun. */

@@ -26,6 +26,7 @@ public final class Peers {
     private final Supplier<Optional<Charter>> charter;
     private final Release release;
     private final Consumer<AnswerHead> onAnswer;
+    private final BudgetAdvice advice = new BudgetAdvice();
 
     public Peers(Network network, String site, Supplier<Optional<Charter>> charter) {
         this(network, site, charter, Release.THIS, head -> {});
@@ -47,6 +48,10 @@ public final class Peers {
     /** The caller's own. */
     public String site() {
         return site;
+    }
+
+    public BudgetAdvice advice() {
+        return advice;
     }
 
     /** As far as this process has heard. */
@@ -111,8 +116,9 @@ public final class Peers {
         Optional<Charter> known = charter.get();
         long cluster = known.isPresent() ? known.get().cluster() : 0;
         int floor = known.isPresent() ? known.get().floorFor(to.site(), site) : 0;
-        byte[] bytes =
-                Tagged.encode(new RequestHead(call.code(), cluster, site, replica, floor, release.level()), request);
+        int percent = replica.isPresent() && to.site().equals(site) ? advice.forNextCall() : 0;
+        byte[] bytes = Tagged.encode(
+                new RequestHead(call.code(), cluster, site, replica, floor, release.level(), percent), request);
         return carrier.apply(bytes).handle((answer, failure) -> {
             if (failure != null) {
                 throw new Unavailable(
@@ -124,6 +130,7 @@ public final class Peers {
                 throw new Unavailable(Reason.of(head.reason()), "node " + to.name() + ": " + head.refusal(), null);
             }
             onAnswer.accept(head);
+            advice.hear(head);
             return result.apply(head, Tagged.decode(call.answer(), in));
         });
     }

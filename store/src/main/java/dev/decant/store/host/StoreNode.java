@@ -108,7 +108,8 @@ public final class StoreNode implements Network.Service {
                 own,
                 this::find,
                 ports.events(),
-                ports.loop());
+                ports.loop(),
+                ports.workers());
         own.on(
                 NodeCalls.GREET,
                 (site, nothing) -> CompletableFuture.completedFuture(new NodeCalls.Greeting(

@@ -1,6 +1,7 @@
 package dev.decant.store.port;
 
 import dev.decant.protocol.port.BackgroundPolicy;
+import dev.decant.protocol.port.BudgetUse;
 import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.WorkPriority;
 import java.util.Optional;
@@ -33,8 +34,10 @@ public interface Workers {
         return Double.POSITIVE_INFINITY;
     }
 
-    /** A client's write has taken so long on this node. The budget is steered by that. */
-    default void clientWrote(long nanos) {}
+    /** Takes a server's advice on the budget, in percent of what the node would allow by itself. */
+    default BudgetUse advise(int percent) {
+        return BudgetUse.NONE;
+    }
 
     /** Takes what operators have said of background work, and tells how the cores are spent. */
     NodeLoad follow(BackgroundPolicy policy);

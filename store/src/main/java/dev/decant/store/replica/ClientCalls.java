@@ -10,7 +10,6 @@ import dev.decant.store.call.Call;
 import dev.decant.store.call.Handlers;
 import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.call.ReplicaCalls.Found;
-import dev.decant.store.format.Group;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
@@ -88,7 +87,6 @@ final class ClientCalls {
         // A read writes its row back to a quorum. A full disk counts for that if it has the row.
         boolean onlyConfirms = !write.original() && !core.queue().hasRoom();
         long bytes = onlyConfirms ? 0 : Rows.weight(rows);
-        long began = core.nanos();
         return core.queue()
                 .submitInParts(WriteQueue.Kind.CLIENT, Rows.places(shard, rows), bytes, (commit, from, to) -> {
                     requireHere(commit.shard(shard), write.evenIfUnfilled());
@@ -107,12 +105,7 @@ final class ClientCalls {
                         }
                     }
                 })
-                .thenApply(done -> {
-                    if (write.original() && !Group.hasLines(core.state().group())) {
-                        core.workers().clientWrote(core.nanos() - began);
-                    }
-                    return Call.NOTHING;
-                });
+                .thenApply(done -> Call.NOTHING);
     }
 
     private CompletableFuture<Found> read(ReplicaCalls.Read read) {
