@@ -73,7 +73,7 @@ final class StorageProcess {
         this.loop = loop;
         int cores = Runtime.getRuntime().availableProcessors();
         PrometheusMeterRegistry meters = Meters.of(loop);
-        LongSupplier threadCpuNanos = () -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        LongSupplier threadCpuNanos = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
         WorkBudget budget = new WorkBudget(() -> cores);
         NodeBudget diskBudget = new NodeBudget(budget, meters);
         PacedWorkers workers = new PacedWorkers(config.name(), loop, budget, cores, threadCpuNanos);

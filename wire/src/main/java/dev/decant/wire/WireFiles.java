@@ -1,5 +1,6 @@
 package dev.decant.wire;
 
+import java.lang.management.ThreadMXBean;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.FileTransport;
 import dev.decant.store.port.Image;
@@ -42,6 +43,7 @@ public final class WireFiles implements FileTransport, AutoCloseable {
     private final EventLoop thread = group.next();
     private final Map<Long, Image> offers = new ConcurrentHashMap<>();
     private final AtomicInteger connections = new AtomicInteger();
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final String ownAddress;
     private final LongConsumer charge;
     private final Duration patience;
@@ -109,7 +111,7 @@ public final class WireFiles implements FileTransport, AutoCloseable {
     }
 
     void chargeOwnThread() {
-        long used = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        long used = threads.getCurrentThreadCpuTime();
         charge.accept(used - chargedNanos);
         chargedNanos = used;
     }

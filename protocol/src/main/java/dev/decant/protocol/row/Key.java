@@ -32,9 +32,15 @@ public record Key(long hash, String text) implements Comparable<Key> {
     }
 
     public static long digest(byte[] bytes) {
+        return digest(ByteBuffer.wrap(bytes));
+    }
+
+    /** Takes all that remains of it. */
+    static long digest(ByteBuffer bytes) {
         try {
-            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes))
-                    .getLong();
+            MessageDigest sha = MessageDigest.getInstance("SHA-256");
+            sha.update(bytes);
+            return ByteBuffer.wrap(sha.digest()).getLong();
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every JDK has SHA-256", e);
         }

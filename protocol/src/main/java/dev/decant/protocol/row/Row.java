@@ -20,8 +20,8 @@ import java.util.zip.CRC32C;
 public record Row(Key key, long micros, byte[] cell, long claim) {
     public static final int HEADER_BYTES = 13;
 
-    private static final int CHECKSUM_AT = 8;
-    private static final int KIND_AT = 12;
+    static final int CHECKSUM_AT = 8;
+    static final int KIND_AT = 12;
     private static final byte DELETION = 0;
     private static final byte DOCUMENT = 1;
     private static final byte SALTED_DOCUMENT = 3;
@@ -85,31 +85,12 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
     private static Row seal(Key key, Version version, byte kind, byte[] document) {
         ByteBuffer cell = ByteBuffer.allocate(HEADER_BYTES + document.length);
         cell.putLong(version.tag()).putInt(0).put(kind).put(document).flip();
-        cell.putInt(CHECKSUM_AT, checksum(key.hash(), ByteBuffer.wrap(key.bytes()), version.micros(), cell));
+        cell.putInt(CHECKSUM_AT, new RowChecksum().of(key.hash(), ByteBuffer.wrap(key.bytes()), version.micros(), cell));
         return new Row(key, version.micros(), cell.array());
     }
 
-    /** For code that meets rows in the store's own buffers. The buffers' positions stay as they are. */
-    public static boolean isIntact(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
-        return cell.remaining() >= HEADER_BYTES
-                && cell.getInt(cell.position() + CHECKSUM_AT) == checksum(hash, key, micros, cell);
-    }
-
-    private static int checksum(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
-        long tag = cell.getLong(cell.position());
-        CRC32C crc = new CRC32C();
-        crc.update(ByteBuffer.allocate(3 * Long.BYTES)
-                .putLong(hash)
-                .putLong(micros)
-                .putLong(tag)
-                .array());
-        crc.update(key.duplicate());
-        crc.update(cell.duplicate().position(cell.position() + KIND_AT));
-        return (int) crc.getValue();
-    }
-
     public boolean isIntact() {
-        return isIntact(key.hash(), ByteBuffer.wrap(key.bytes()), micros, ByteBuffer.wrap(cell));
+        return new RowChecksum().isIntact(key.hash(), ByteBuffer.wrap(key.bytes()), micros, ByteBuffer.wrap(cell));
     }
 
     /** A cell too short for a tag still has a version, so that a new write can replace it. */
@@ -247,8 +228,20 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
      * kinds often have many cells of one version, for which 32 bits would not do.
      */
     private long fingerprint() {
-        ByteBuffer all = ByteBuffer.wrap(cell);
-        return isPlain(all) ? fingerprintOfPlain(all) : Key.digest(cell);
+        return fingerprintOf(ByteBuffer.wrap(cell));
+    }
+
+    /** For code that meets rows in the store's own buffers, as are the next two. The buffer's position stays as it is. */
+    public static long fingerprintOf(ByteBuffer cell) {
+        return isPlain(cell) ? fingerprintOfPlain(cell) : Key.digest(cell.duplicate());
+    }
+
+    /** Whether the cell is an amended one, and has no deadline. */
+    public static boolean isAmendedForGood(ByteBuffer cell) {
+        return cell.remaining() > KIND_AT
+                && cell.get(cell.position() + KIND_AT) == AMENDED
+                && Amendments.deadlineIn(cell.slice(cell.position() + HEADER_BYTES, cell.remaining() - HEADER_BYTES))
+                        .equals(Amendments.Deadline.NONE);
     }
 
     /** Whether the cell is a document or a deletion, and nothing more. */
@@ -257,7 +250,7 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
         return kind == DELETION || kind == DOCUMENT || kind == SALTED_DOCUMENT;
     }
 
-    public static long fingerprintOfPlain(ByteBuffer cell) {
+    private static long fingerprintOfPlain(ByteBuffer cell) {
         return ((long) cell.remaining() << Integer.SIZE)
                 | Integer.toUnsignedLong(cell.getInt(cell.position() + CHECKSUM_AT));
     }

@@ -87,7 +87,7 @@ record RocksImages(Database database, Staging staging) implements FileImages {
                             : ByteBuffer.wrap(entries.key()),
                     buffers.fitsValue(entries.value(buffers.value().clear()))
                             ? buffers.value()
-                            : ByteBuffer.wrap(entries.value()));
+                            : EntryBuffers.inLarge(entries::value, entries::value));
         }
         entries.status();
     }

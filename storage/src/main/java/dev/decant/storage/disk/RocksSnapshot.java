@@ -1,5 +1,6 @@
 package dev.decant.storage.disk;
 
+import org.rocksdb.RocksDB;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.Disk.Column;
 import dev.decant.store.port.DiskSnapshot;
@@ -31,6 +32,27 @@ final class RocksSnapshot implements DiskSnapshot {
             return database.read(rocks -> {
                 try (ReadOptions options = new ReadOptions()) {
                     return Optional.ofNullable(rocks.get(database.handle(column), options.setSnapshot(snapshot), key));
+                }
+            });
+        } finally {
+            leave();
+        }
+    }
+
+    @Override
+    public Optional<ByteBuffer> getInPlace(Column column, byte[] key) {
+        enter();
+        try {
+            return database.read(rocks -> {
+                try (ReadOptions options = new ReadOptions()) {
+                    options.setSnapshot(snapshot).setFillCache(false);
+                    // The key passes through the end of the buffer, and RocksDB has read it before it writes the value.
+                    ByteBuffer value = EntryBuffers.large();
+                    ByteBuffer direct = value.slice(value.capacity() - key.length, key.length).put(0, key);
+                    int bytes = rocks.get(database.handle(column), options, direct, value);
+                    return bytes == RocksDB.NOT_FOUND
+                            ? Optional.empty()
+                            : Optional.of(bytes <= value.capacity() ? value : ByteBuffer.wrap(rocks.get(database.handle(column), options, key)));
                 }
             });
         } finally {

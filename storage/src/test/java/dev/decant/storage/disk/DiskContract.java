@@ -3,6 +3,7 @@ package dev.decant.storage.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.port.Disk;
@@ -182,6 +183,21 @@ abstract class DiskContract {
         await(disk.ingest(List.of(
                 offLoop(() -> disk.images().stage(image, entries.get(0).key(), Rows.LAST)))));
         assertThat(rows(disk)).isEqualTo(Rows.of(entries));
+    }
+
+    @Test
+    void aLookUpInPlaceGivesValuesOfAnySize() {
+        Disk disk = open();
+        List<String> values = List.of("", "1", "2".repeat((256 << 10) - 1), "3".repeat(256 << 10), "4".repeat(900_000));
+        values.forEach(it -> await(disk.write(Rows.put("key" + it.length(), it))));
+        try (DiskSnapshot snapshot = disk.snapshot()) {
+            for (String value : values) {
+                assertThat(offLoop(() -> snapshot.getInPlace(Disk.Column.ROWS, Rows.bytes("key" + value.length()))
+                                .map(it -> it.equals(ByteBuffer.wrap(Rows.bytes(value))))))
+                        .contains(true);
+            }
+            assertThat(offLoop(() -> snapshot.getInPlace(Disk.Column.ROWS, Rows.bytes("none")))).isEmpty();
+        }
     }
 
     @Test

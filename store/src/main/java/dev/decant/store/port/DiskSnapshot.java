@@ -8,6 +8,11 @@ import java.util.function.BiPredicate;
 public interface DiskSnapshot extends AutoCloseable {
     Optional<byte[]> get(Disk.Column column, byte[] key);
 
+    /** For a value that is only passed through, and so is not worth caching. The buffer may be used again for the thread's next. */
+    default Optional<ByteBuffer> getInPlace(Disk.Column column, byte[] key) {
+        return get(column, key).map(it -> ByteBuffer.wrap(it.clone()));
+    }
+
     /** Shows the visitor each key and value from {@code from} up to, and without, {@code to}, while it returns true. */
     void scan(Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor);
 

@@ -1,5 +1,7 @@
 package dev.decant.store.replica;
 
+import java.util.function.Supplier;
+import dev.decant.protocol.row.RowChecksum;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
@@ -7,7 +9,7 @@ import dev.decant.store.port.FileImages;
 import java.nio.ByteBuffer;
 
 /**
- * A row as a scan passes it, which is good only until the visitor returns. A move looks at each row five times, and making an
+ * A row as a scan passes it, which is good only until the visitor returns. A move looks at each row three times, and making an
  * object of it each time would have clients wait for the garbage collector.
  */
 public sealed interface Glance {
@@ -74,18 +76,24 @@ public sealed interface Glance {
         }
     }
 
-    /** A {@linkplain Row#isPlain plain} row in the disk's own buffers, as {@link Layout} has it. */
+    /** A row in the disk's own buffers, as {@link Layout} has it. */
     final class InPlace implements Glance {
         private final ByteBuffer key;
         private final ByteBuffer value;
         private final ByteBuffer text;
-        private final ByteBuffer cell;
+        private final ByteBuffer inValue;
+        private final RowChecksum checksum = new RowChecksum();
+        private ByteBuffer cell;
+
+        /** That of an amended cell is dear, and a builder needs it three times. It is 0 until then. */
+        private long fingerprint;
 
         InPlace(ByteBuffer key, ByteBuffer value) {
             this.key = key;
             this.value = value;
             this.text = key.duplicate();
-            this.cell = value.duplicate();
+            this.inValue = value.duplicate();
+            this.cell = inValue;
         }
 
         @SuppressWarnings("ReferenceEquality") // those very buffers
@@ -93,20 +101,34 @@ public sealed interface Glance {
             return key == otherKey && value == otherValue;
         }
 
-        /** Turns to what the buffers have now. False if that needs a {@link Whole}. */
+        /** Turns to what the buffers have now. False if its cell lies apart, or is too short to have a version. */
         boolean turn() {
+            fingerprint = 0;
+            cell = inValue.limit(value.limit());
             Layout.narrowToText(text.limit(key.limit()));
-            return Layout.narrowToCell(cell.limit(value.limit())) && Row.isPlain(cell);
+            return Layout.narrowToCell(cell) && cell.remaining() >= Row.HEADER_BYTES;
         }
 
-        int cellBytes() {
-            return cell.remaining();
+        /** Then turns to the cell that lies apart. False unless that is a plain one, which the value describes rightly. */
+        boolean turnTo(ByteBuffer apart) {
+            cell = apart;
+            return Row.isPlain(apart) && Layout.describes(value, apart);
+        }
+
+        /** Whether a file would have it just as it lies, and no entry for a deadline. */
+        boolean isStoredAs(int apartBytes) {
+            return Layout.isApart(value) == cell.remaining() >= apartBytes
+                    && (Row.isPlain(cell) || Row.isAmendedForGood(cell));
         }
 
         /** As a row of that storage which no log has. It is good for nothing else after that. */
-        void addTo(FileImages.Builder file, byte[] storage) {
+        void addTo(FileImages.Builder rows, Supplier<FileImages.Builder> cells, byte[] storage) {
+            boolean isApart = Layout.isApart(value);
             Layout.makeUnlogged(storage, key, value);
-            file.add(key, value);
+            rows.add(key, value);
+            if (isApart) {
+                cells.get().add(Layout.turnToCellKey(key.rewind()), cell);
+            }
         }
 
         @Override
@@ -143,25 +165,26 @@ public sealed interface Glance {
 
         @Override
         public boolean isIntact() {
-            return Row.isIntact(hash(), text, Layout.micros(value), cell);
+            return checksum.isIntact(hash(), text, Layout.micros(value), cell);
         }
 
         @Override
         public boolean isMarkerUpTo(long floor) {
             return floor != 0
-                    && cell.remaining() == Row.HEADER_BYTES
-                    && Math.max(Layout.micros(value), Layout.claim(value)) <= floor;
+                    && Math.max(Layout.micros(value), Layout.claim(value)) <= floor
+                    && (Row.isPlain(cell) ? cell.remaining() == Row.HEADER_BYTES : row().isMarkerUpTo(floor));
         }
 
         @Override
         public long digest(long before) {
+            fingerprint = fingerprint == 0 ? Row.fingerprintOf(cell) : fingerprint;
             return Glance.digest(
                     before,
                     hash(),
                     Layout.micros(value),
                     cell.getLong(cell.position()),
                     Layout.claim(value),
-                    Row.fingerprintOfPlain(cell));
+                    fingerprint);
         }
     }
 }

@@ -140,6 +140,11 @@ final class GuardedDisk {
             }
 
             @Override
+            public Optional<ByteBuffer> getInPlace(Disk.Column column, byte[] key) {
+                return blocking(() -> snapshot.getInPlace(column, key));
+            }
+
+            @Override
             public void scanDown(Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
                 if (Arrays.compareUnsigned(from, to) < 0) {
                     run(() -> snapshot.scanDown(column, from, to, visitor));

@@ -250,6 +250,24 @@ final class Layout {
         return (flags & APART) == 0;
     }
 
+    static boolean isApart(ByteBuffer value) {
+        return (known(value.get(0)) & APART) != 0;
+    }
+
+    /** Whether the value is that of a document whose cell lies apart, and is this one. */
+    static boolean describes(ByteBuffer value, ByteBuffer cell) {
+        int flags = known(value.get(0));
+        int at = restAt(flags);
+        return (flags & (APART | DELETED_APART)) == APART
+                && value.getLong(at) == cell.getLong(cell.position())
+                && value.getLong(at + Long.BYTES) == Row.fingerprintOf(cell)
+                && value.getLong(at + 2 * Long.BYTES) == cell.remaining();
+    }
+
+    static ByteBuffer turnToCellKey(ByteBuffer rowKey) {
+        return rowKey.put(STORAGE_BYTES, CELL);
+    }
+
     /** How the keys of its rows begin. */
     static byte[] storageOf(Shard shard) {
         return putStorage(ByteBuffer.allocate(STORAGE_BYTES), shard.storage()).array();

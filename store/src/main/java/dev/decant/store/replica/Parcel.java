@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import org.jspecify.annotations.Nullable;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
@@ -100,6 +101,8 @@ public record Parcel(KeySpan span, List<Image> images, RowSum sum, boolean isRea
         private final FileImages.Builder rows;
         private final RowSum.Counter given = new RowSum.Counter();
         private final Stretch.Beside beside = new Stretch.Beside();
+        private final Supplier<FileImages.Builder> fileOfCells = this::cells;
+        private FileImages.@Nullable Builder cells;
 
         /** @param shard the receivers' */
         public Builder(Shard shard, Supplier<FileImages.Builder> files, StoreLimits limits) {
@@ -112,11 +115,17 @@ public record Parcel(KeySpan span, List<Image> images, RowSum sum, boolean isRea
 
         public void add(Glance row) {
             given.add(row);
-            if (row instanceof Glance.InPlace plain && plain.cellBytes() < limits.apartBytes()) {
-                plain.addTo(rows, storage);
+            if (row instanceof Glance.InPlace inPlace && inPlace.isStoredAs(limits.apartBytes())) {
+                inPlace.addTo(rows, fileOfCells, storage);
             } else {
                 add(rows, beside.take(Stretch.Line.of(shard, row.row(), limits.apartBytes())));
+                beside.takeCells().forEach(it -> add(cells(), it));
             }
+        }
+
+        private FileImages.Builder cells() {
+            cells = cells == null ? files.get() : cells;
+            return cells;
         }
 
         private static void add(FileImages.Builder file, Disk.Entry entry) {
@@ -128,7 +137,9 @@ public record Parcel(KeySpan span, List<Image> images, RowSum sum, boolean isRea
             List<Image> images = new ArrayList<>();
             try {
                 images.add(rows.finish());
-                beside.files().forEach(entries -> images.add(entries.isEmpty() ? Image.NONE : imageOf(entries)));
+                images.add(cells == null ? Image.NONE : cells.finish());
+ List<Disk.Entry> deadlines = beside.deadlines();
+ images.add(deadlines.isEmpty() ? Image.NONE : imageOf(deadlines));
                 return new Parcel(span, images, given.sum(), false);
             } catch (RuntimeException failure) {
                 images.forEach(Image::close);
@@ -146,6 +157,9 @@ public record Parcel(KeySpan span, List<Image> images, RowSum sum, boolean isRea
         @Override
         public void close() {
             rows.close();
+ if (cells != null) {
+ cells.close();
+}
         }
     }
 }

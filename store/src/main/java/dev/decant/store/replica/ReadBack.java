@@ -25,22 +25,20 @@ final class ReadBack {
             take(last);
             return;
         }
-        Disk.Entry entry = Disk.Entry.copyOf(key, value);
-        if (Layout.isApart(entry.value())) {
-            awaitingCells.put(Layout.keyOf(entry.key()), entry.value());
-        } else {
-            take(new Glance.Whole(Layout.row(Layout.keyOf(entry.key()), entry.value())));
+        if (!Layout.isApart(value)) {
+            throw refusal();
         }
+        awaitingCells.put(last.key(), Disk.Entry.copyOf(key, value).value());
     }
 
     void takeCell(ByteBuffer key, ByteBuffer cell) {
-        Disk.Entry entry = Disk.Entry.copyOf(key, cell);
-        Key own = Layout.keyOf(entry.key());
-        byte[] value = awaitingCells.remove(own);
+        byte[] value = awaitingCells.remove(new Glance.InPlace(key, cell).key());
         if (value == null) {
             throw refusal();
         }
-        take(new Glance.Whole(Layout.row(own, value, entry.value())));
+        Glance.InPlace row = new Glance.InPlace(key, ByteBuffer.wrap(value));
+        row.turn();
+        take(row.turnTo(cell) ? row : new Glance.Whole(row.row()));
     }
 
     private void take(Glance row) {

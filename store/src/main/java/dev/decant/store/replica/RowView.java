@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import java.nio.ByteBuffer;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
@@ -59,12 +60,17 @@ final class RowView {
             if (last.row == null || !last.row.isIn(key, value)) {
                 last.row = new Glance.InPlace(key, value);
             }
-            return visitor.test(last.row.turn() ? last.row : whole(shard, Disk.Entry.copyOf(key, value)));
+            return visitor.test(last.row.turn() ? last.row : withCell(shard, last.row, value));
         });
     }
 
-    private Glance whole(Shard shard, Disk.Entry entry) {
-        return new Glance.Whole(row(shard, Layout.keyOf(entry.key()), entry.value()));
+    private Glance withCell(Shard shard, Glance.InPlace row, ByteBuffer value) {
+        if (!Layout.isApart(value)) {
+            return new Glance.Whole(row.row());
+        }
+        ByteBuffer cell = snapshot.getInPlace(Disk.Column.ROWS, Layout.cellKey(shard, row.key()))
+                .orElseThrow(() -> damaged.apply("a large document is missing"));
+        return row.turnTo(cell) ? row : new Glance.Whole(row.row());
     }
 
     /** Without loading a large document. */

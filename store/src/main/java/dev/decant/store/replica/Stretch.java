@@ -42,10 +42,16 @@ record Stretch(List<Line> lines) {
                     line.key, Layout.value(new StoredRow(line.row, StoredRow.Logged.NEVER, line.isApart)));
         }
 
-        /** In the order of {@link Layout#spans}. */
-        List<List<Disk.Entry>> files() {
+        /** Those since the last call. */
+        List<Disk.Entry> takeCells() {
+            List<Disk.Entry> taken = List.copyOf(cells);
+            cells.clear();
+            return taken;
+        }
+
+        List<Disk.Entry> deadlines() {
             deadlines.sort(Comparator.comparing(Disk.Entry::key, Arrays::compareUnsigned));
-            return List.of(cells, deadlines);
+            return deadlines;
         }
     }
 
@@ -116,7 +122,7 @@ record Stretch(List<Line> lines) {
     List<Disk.StagedFile> stage(GuardedDisk disk) {
         Beside beside = new Beside();
         List<Disk.Entry> rows = lines.stream().map(beside::take).toList();
-        return Stream.concat(Stream.of(rows), beside.files().stream())
+        return Stream.of(rows, beside.takeCells(), beside.deadlines())
                 .filter(it -> !it.isEmpty())
                 .map(disk::stage)
                 .toList();

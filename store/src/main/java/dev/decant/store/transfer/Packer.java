@@ -49,9 +49,6 @@ final class Packer implements AutoCloseable {
         boolean isTaken = passTakenUpTo(row) || (taken.isEmpty() && isRestTaken);
         if (builder != null) {
             if (!isLogged) {
-                // Cells that lie apart wait in the heap for a file of their own.
-                long weight = Pages.weightOf(row);
-                heapBytes += weight >= limits.apartBytes() ? weight : 0;
                 builder.add(row);
             }
             return;

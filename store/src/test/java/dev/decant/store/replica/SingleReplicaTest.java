@@ -6,6 +6,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.decant.store.port.FileImages;
+import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
@@ -192,6 +194,9 @@ class SingleReplicaTest {
                 group.row("apart", 400),
                 Row.deletion(Key.of("gone"), claimed.version()),
                 claimed.merge(Row.claiming(claimed.key(), claimed.micros() + 9)),
+                group.row("expiring", 5).until(new Amendments.Deadline(1, 99)),
+                group.row("amended", 5).until(new Amendments.Deadline(1, 99)).until(Amendments.Deadline.NONE),
+                group.row("amended and apart", 400).until(new Amendments.Deadline(1, 99)),
                 torn);
         loop.await(node.run().write(SHARD, rows, true));
 
@@ -200,10 +205,41 @@ class SingleReplicaTest {
             Glance whole = new Glance.Whole(glance.row());
             assertThat(glance.bytes()).isEqualTo(whole.bytes());
             assertThat(glance.digest(1)).isEqualTo(whole.digest(1));
+            assertThat(glance.isMarkerUpTo(Long.MAX_VALUE)).isEqualTo(whole.isMarkerUpTo(Long.MAX_VALUE));
             assertThat(glance.isIntact()).isEqualTo(!glance.key().equals(torn.key()));
             return seen.add(glance.row());
         });
         assertThat(seen).containsExactlyInAnyOrderElementsOf(rows);
+    }
+
+    @Test
+    void aFileThatIsBuiltInPlaceHasTheEntriesOfOneBuiltFromRows() {
+        Amendments.Deadline soon = new Amendments.Deadline(1, 99);
+        List<Row> rows = Stream.of(5, 400)
+                .flatMap(bytes -> Stream.of(
+                        group.row("plain" + bytes, bytes),
+                        group.row("expiring" + bytes, bytes).until(soon),
+                        group.row("amended" + bytes, bytes).until(soon).until(Amendments.Deadline.NONE)))
+                .toList();
+        loop.await(node.run().write(SHARD, rows, true));
+
+        FileImages images = node.run().images();
+        try (Parcel.Builder inPlace = new Parcel.Builder(SHARD, () -> images.builder(false), new TinyLimits(0));
+ Parcel.Builder fromRows = new Parcel.Builder(SHARD, () -> images.builder(false), new TinyLimits(0))) {
+            loop.await(node.run().snapshot()).glance(SHARD, KeySpan.ALL, glance -> {
+                fromRows.add(new Glance.Whole(glance.row()));
+                inPlace.add(glance);
+                return true;
+            });
+            Parcel built = inPlace.finish(KeySpan.of(SHARD.range()));
+            Parcel expected = fromRows.finish(built.span());
+
+            assertThat(built.images()).allMatch(it -> it.bytes() > 0);
+            assertThat(built.images().stream().map(it -> it.parts(1 << 20).get(0)))
+                    .containsExactlyElementsOf(expected.images().stream().map(it -> it.parts(1 << 20).get(0)).toList());
+            assertThat(new Parcel(built.span(), built.images(), expected.sum(), true).unpack(images))
+                    .containsExactlyInAnyOrderElementsOf(rows);
+        }
     }
 
     @Test
