@@ -1,6 +1,5 @@
 package dev.decant.wire;
 
-import java.lang.management.ThreadMXBean;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.FileTransport;
 import dev.decant.store.port.Image;
@@ -11,6 +10,7 @@ import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.time.Duration;

@@ -35,8 +35,8 @@ public final class FillChunks {
     private static final int MOST_CUTS = 4096;
     private static final int VERIFIER = 1;
 
-    /** Each verification by the log reads all that the shard has logged since its load, so it takes many chunks at once. */
-    private static final int CHUNKS_BY_LOG = 32;
+    /** Each verification by the log reads all that the shard has logged since its load, and a huge prefix has only one chunk at a time. */
+    private static final int MOST_CHUNKS_IN_ONE = 16;
 
     private record Prefix(String label, String from, String to, long hash) {
         Prefix(RangePass pass, long hash) {
@@ -142,7 +142,9 @@ public final class FillChunks {
                                 chunk,
                                 Optional.of(start),
                                 second,
-                                isCapped ? 0 : CHUNKS_BY_LOG * settings.limits().chunkBytes())))
+                                isCapped
+                                        ? 0
+                                        : MOST_CHUNKS_IN_ONE * settings.limits().chunkBytes())))
                 .thenCompose(send -> loads && reach > settings.limits().firstChunkBytes()
                         ? orderLarge(send, firstTurn, sieves.termsOf(from))
                         : order(send, firstTurn + (loads ? 0 : VERIFIER), sieves.termsOf(from)))

@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * A key and its one cell, as stored: {@code tag (8) | checksum (4) | kind (1) | document}.
@@ -85,7 +84,8 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
     private static Row seal(Key key, Version version, byte kind, byte[] document) {
         ByteBuffer cell = ByteBuffer.allocate(HEADER_BYTES + document.length);
         cell.putLong(version.tag()).putInt(0).put(kind).put(document).flip();
-        cell.putInt(CHECKSUM_AT, new RowChecksum().of(key.hash(), ByteBuffer.wrap(key.bytes()), version.micros(), cell));
+        cell.putInt(
+                CHECKSUM_AT, new RowChecksum().of(key.hash(), ByteBuffer.wrap(key.bytes()), version.micros(), cell));
         return new Row(key, version.micros(), cell.array());
     }
 

@@ -1,6 +1,5 @@
 package dev.decant.storage.disk;
 
-import org.rocksdb.RocksDB;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.Disk.Column;
 import dev.decant.store.port.DiskSnapshot;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
 import org.rocksdb.Snapshot;
 
 /** It may be closed while another thread reads it, so the last of them lets go of it. */
@@ -48,11 +48,15 @@ final class RocksSnapshot implements DiskSnapshot {
                     options.setSnapshot(snapshot).setFillCache(false);
                     // The key passes through the end of the buffer, and RocksDB has read it before it writes the value.
                     ByteBuffer value = EntryBuffers.large();
-                    ByteBuffer direct = value.slice(value.capacity() - key.length, key.length).put(0, key);
+                    ByteBuffer direct = value.slice(value.capacity() - key.length, key.length)
+                            .put(0, key);
                     int bytes = rocks.get(database.handle(column), options, direct, value);
                     return bytes == RocksDB.NOT_FOUND
                             ? Optional.empty()
-                            : Optional.of(bytes <= value.capacity() ? value : ByteBuffer.wrap(rocks.get(database.handle(column), options, key)));
+                            : Optional.of(
+                                    bytes <= value.capacity()
+                                            ? value
+                                            : ByteBuffer.wrap(rocks.get(database.handle(column), options, key)));
                 }
             });
         } finally {

@@ -3,7 +3,6 @@ package dev.decant.storage.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.ByteBuffer;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.port.Disk;
@@ -13,6 +12,7 @@ import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.DiskSnapshot;
 import dev.decant.store.port.Disks;
 import dev.decant.store.port.Image;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -196,7 +196,8 @@ abstract class DiskContract {
                                 .map(it -> it.equals(ByteBuffer.wrap(Rows.bytes(value))))))
                         .contains(true);
             }
-            assertThat(offLoop(() -> snapshot.getInPlace(Disk.Column.ROWS, Rows.bytes("none")))).isEmpty();
+            assertThat(offLoop(() -> snapshot.getInPlace(Disk.Column.ROWS, Rows.bytes("none"))))
+                    .isEmpty();
         }
     }
 

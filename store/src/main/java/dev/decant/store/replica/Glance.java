@@ -1,12 +1,12 @@
 package dev.decant.store.replica;
 
-import java.util.function.Supplier;
-import dev.decant.protocol.row.RowChecksum;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowChecksum;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.store.port.FileImages;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 
 /**
  * A row as a scan passes it, which is good only until the visitor returns. A move looks at each row three times, and making an

@@ -1,6 +1,5 @@
 package dev.decant.store.replica;
 
-import org.jspecify.annotations.Nullable;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
@@ -16,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows of a fill as files that are ready to be ingested. The source builds them once, for all of its receivers.
@@ -138,8 +138,8 @@ public record Parcel(KeySpan span, List<Image> images, RowSum sum, boolean isRea
             try {
                 images.add(rows.finish());
                 images.add(cells == null ? Image.NONE : cells.finish());
- List<Disk.Entry> deadlines = beside.deadlines();
- images.add(deadlines.isEmpty() ? Image.NONE : imageOf(deadlines));
+                List<Disk.Entry> deadlines = beside.deadlines();
+                images.add(deadlines.isEmpty() ? Image.NONE : imageOf(deadlines));
                 return new Parcel(span, images, given.sum(), false);
             } catch (RuntimeException failure) {
                 images.forEach(Image::close);
@@ -157,9 +157,9 @@ public record Parcel(KeySpan span, List<Image> images, RowSum sum, boolean isRea
         @Override
         public void close() {
             rows.close();
- if (cells != null) {
- cells.close();
-}
+            if (cells != null) {
+                cells.close();
+            }
         }
     }
 }

@@ -1,6 +1,5 @@
 package dev.decant.store.replica;
 
-import java.nio.ByteBuffer;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
@@ -8,6 +7,7 @@ import dev.decant.store.format.Expiring;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskSnapshot;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

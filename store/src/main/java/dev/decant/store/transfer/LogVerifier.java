@@ -81,7 +81,7 @@ final class LogVerifier {
     /** Verifies a start of the span. Empty if anything is in doubt, and then full digests must. */
     CompletableFuture<Optional<Extent>> verify(Send send, KeySpan rest, BooleanSupplier wanted) {
         Fill fill = fillOf(send.from(), send.to().shard());
-        List<Piece> pieces = compared.covering(fill, rest, Math.max(send.bytes(), send.bytesByLog()));
+        List<Piece> pieces = compared.covering(fill, rest, Math.max(send.bytes(), send.mostBytes()));
         if (pieces.isEmpty() || send.sieve().isPresent()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }

@@ -18,12 +18,14 @@ import dev.decant.store.transfer.TransferCalls.Mend;
 import dev.decant.store.transfer.TransferCalls.Mending;
 import dev.decant.store.transfer.TransferCalls.Outcome;
 import dev.decant.store.transfer.TransferCalls.Send;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -34,6 +36,12 @@ import java.util.function.BooleanSupplier;
  * can {@linkplain LogVerifier only what has changed}, and the receivers fetch what they lack.
  */
 final class PieceSender {
+    /** The next piece of a pass is built while so many are on their way. */
+    private static final int MOST_ON_THEIR_WAY = 3;
+
+    /** @param delivered fails if too few receivers have taken it */
+    private record Begun(Extent extent, CompletableFuture<Void> delivered) {}
+
     private final Workbench bench;
     private final PieceReader reader;
     private final Deliveries deliveries;
@@ -49,37 +57,77 @@ final class PieceSender {
     }
 
     CompletableFuture<Outcome> send(Send send, BooleanSupplier wanted) {
-        Outcome[] sent = {new Outcome(0, send.range().from(), 0, 0)};
-        KeySpan all = KeySpan.of(send.range());
-        KeySpan[] rest = {send.start().map(all::beyond).orElse(all)};
         return (send.forQuorum() ? bench.coverQuorum(send.from(), send.pace(), wanted) : Async.done())
-                // A mover's chunk ends after its bytes, wherever that is. A replica's copy goes on to the shard's end.
                 .thenCompose(covered -> send.start().isPresent()
                         ? CompletableFuture.completedFuture(new ScanAllowance(send.bytes()))
                         : bench.allowanceFor(send.from(), send.pace()))
-                .thenCompose(allowance -> Async.repeatWhile(
-                        () -> !rest[0].isEmpty()
-                                && (sent[0].bytes() <= send.bytes() * 3 / 4
-                                        || (send.start().isEmpty()
-                                                && !rest[0].from().isFirst())),
-                        () -> sendPiece(send.at(allowance.pace(send.pace())), rest[0], wanted)
-                                .thenAccept(piece -> {
-                                    allowance.spend(piece.size().bytes());
-                                    sent[0] = sent[0].then(piece.size());
-                                    rest[0] = rest[0].beyond(piece.span().to());
-                                })))
-                .thenApply(ended -> sent[0]);
+                .thenCompose(allowance -> new Pass(send, allowance, wanted).run());
     }
 
-    private CompletableFuture<Extent> sendPiece(Send send, KeySpan rest, BooleanSupplier wanted) {
+    /** One piece after another. */
+    private final class Pass {
+        private final Send send;
+        private final ScanAllowance allowance;
+        private final BooleanSupplier wanted;
+        private final Queue<CompletableFuture<Void>> onTheirWay = new ArrayDeque<>();
+        private Outcome sent;
+        private KeySpan rest;
+        private boolean isWithinOneHash;
+
+        Pass(Send send, ScanAllowance allowance, BooleanSupplier wanted) {
+            this.send = send;
+            this.allowance = allowance;
+            this.wanted = wanted;
+            this.sent = new Outcome(0, send.range().from(), 0, 0);
+            KeySpan all = KeySpan.of(send.range());
+            this.rest = send.start().map(all::beyond).orElse(all);
+        }
+
+        CompletableFuture<Outcome> run() {
+            return Async.repeatWhile(this::goesOn, this::next)
+                    .thenCompose(begun -> awaitAllBut(0))
+                    .thenApply(ended -> sent);
+        }
+
+        /**
+         * A replica's copy goes on to the shard's end. A mover's chunk ends after its bytes, wherever that is. But no other chunk can run
+         * beside one within a huge prefix, so that goes on for as long as it may.
+         */
+        private boolean goesOn() {
+            return !rest.isEmpty()
+                    && (sent.bytes() <= send.bytes() * 3 / 4
+                            || (isWithinOneHash && send.baseline().isPresent() && sent.bytes() < send.mostBytes())
+                            || (send.start().isEmpty() && !rest.from().isFirst()));
+        }
+
+        private CompletableFuture<Void> next() {
+            return begin(send.at(allowance.pace(send.pace())), rest, wanted).thenCompose(piece -> {
+                KeySpan span = piece.extent.span();
+                allowance.spend(piece.extent.size().bytes());
+                sent = sent.then(piece.extent.size());
+                rest = rest.beyond(span.to());
+                isWithinOneHash = span.from().hash() == span.to().hash();
+                onTheirWay.add(piece.delivered);
+                return awaitAllBut(canFetch(send.to()) ? MOST_ON_THEIR_WAY - 1 : 0);
+            });
+        }
+
+        private CompletableFuture<Void> awaitAllBut(int most) {
+            return Async.repeatWhile(() -> onTheirWay.size() > most, onTheirWay::remove);
+        }
+    }
+
+    private CompletableFuture<Begun> begin(Send send, KeySpan rest, BooleanSupplier wanted) {
         Errands.requireWanted(wanted);
         Optional<WorkPriority> pace = send.pace().map(it -> it.forBytes(likelyBytes(send, rest)));
         if (send.baseline().isEmpty()) {
             return verifier.verify(send.at(pace), rest, wanted)
                     .thenCompose(byLog -> byLog.map(CompletableFuture::completedFuture)
-                            .orElseGet(() -> sendDigests(send, verifier.uncomparedStartOf(send, rest), pace, wanted)));
+                            .orElseGet(() -> sendDigests(send, verifier.uncomparedStartOf(send, rest), pace, wanted)))
+                    .thenApply(verified -> new Begun(verified, Async.done()));
         }
-        return deliveries.withRoom(pace, () -> {
+        CompletableFuture<Extent> built = new CompletableFuture<>();
+        CompletableFuture<Void> delivered = deliveries.withRoom(pace, () -> {
             Errands.requireWanted(wanted);
             long id = bench.ports().loop().random().nextLong() | 1;
             Way way = new Way(id, canFetch(send.to()), canProve(send));
@@ -92,8 +140,18 @@ final class PieceSender {
                                     return reader.pack(snapshot, send, rest, packer, way);
                                 }
                             })))
-                    .thenCompose(piece -> deliver(send, piece, id, wanted).thenApply(delivered -> piece.extent()));
+                    .thenCompose(piece -> {
+                        CompletableFuture<Void> taken = deliver(send, piece, id, wanted);
+                        built.complete(piece.extent());
+                        return taken;
+                    });
         });
+        Async.whenEnded(delivered, (taken, failure) -> {
+            if (failure != null) {
+                built.completeExceptionally(failure);
+            }
+        });
+        return built.thenApply(extent -> new Begun(extent, delivered));
     }
 
     private CompletableFuture<Extent> sendDigests(

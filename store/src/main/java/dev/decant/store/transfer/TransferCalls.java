@@ -174,7 +174,7 @@ public final class TransferCalls {
      * @param chunk the same for every try of one chunk of one pass, or 0
      * @param start a cut within the range's first hash. Only a caller that gives one is told of a {@link Outcome#cut}
      * @param verifier for a load: the replica that is likely to verify it
-     * @param bytesByLog how far a verification may go beyond {@code bytes} if it reads no rows
+     * @param mostBytes how far it may go beyond {@code bytes} if it verifies by the log, or loads a huge prefix
      */
     public record Send(
             @Tag(1) Shard from,
@@ -188,10 +188,10 @@ public final class TransferCalls {
             @Tag(70) long chunk,
             @Tag(90) Optional<Key> start,
             @Tag(91) Optional<Holder> verifier,
-            @Tag(92) long bytesByLog) {
+            @Tag(92) long mostBytes) {
         Send at(Optional<WorkPriority> other) {
             return new Send(
-                    from, to, range, bytes, baseline, forQuorum, other, sieve, chunk, start, verifier, bytesByLog);
+                    from, to, range, bytes, baseline, forQuorum, other, sieve, chunk, start, verifier, mostBytes);
         }
     }
 

@@ -6,10 +6,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.decant.store.port.FileImages;
-import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
@@ -23,6 +22,7 @@ import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskFailure;
+import dev.decant.store.port.FileImages;
 import dev.decant.store.replica.LocalReplica.Piece;
 import dev.decant.store.replica.TestGroup.Node;
 import java.util.ArrayList;
@@ -225,7 +225,7 @@ class SingleReplicaTest {
 
         FileImages images = node.run().images();
         try (Parcel.Builder inPlace = new Parcel.Builder(SHARD, () -> images.builder(false), new TinyLimits(0));
- Parcel.Builder fromRows = new Parcel.Builder(SHARD, () -> images.builder(false), new TinyLimits(0))) {
+                Parcel.Builder fromRows = new Parcel.Builder(SHARD, () -> images.builder(false), new TinyLimits(0))) {
             loop.await(node.run().snapshot()).glance(SHARD, KeySpan.ALL, glance -> {
                 fromRows.add(new Glance.Whole(glance.row()));
                 inPlace.add(glance);
@@ -236,7 +236,9 @@ class SingleReplicaTest {
 
             assertThat(built.images()).allMatch(it -> it.bytes() > 0);
             assertThat(built.images().stream().map(it -> it.parts(1 << 20).get(0)))
-                    .containsExactlyElementsOf(expected.images().stream().map(it -> it.parts(1 << 20).get(0)).toList());
+                    .containsExactlyElementsOf(expected.images().stream()
+                            .map(it -> it.parts(1 << 20).get(0))
+                            .toList());
             assertThat(new Parcel(built.span(), built.images(), expected.sum(), true).unpack(images))
                     .containsExactlyInAnyOrderElementsOf(rows);
         }
