@@ -44,6 +44,16 @@ public record JvmSize(int heapMiB, int cores, boolean frugal) {
     }
 
     /**
+     * A server runs nearly the same code whether or not tables move, and deeper inlining saves it a tenth of its CPU. It saves a node
+     * almost nothing. Journal 4262.
+     */
+    List<String> optionsOfServer() {
+        List<String> options = options();
+        options.removeAll(SHALLOW_INLINING);
+        return options;
+    }
+
+    /**
      * For a process whose memory is mostly outside its heap. Once a move has filled that, it grows to several times what
      * lives, and stays so, which about halves the collector's work. Journal 1542.
      */

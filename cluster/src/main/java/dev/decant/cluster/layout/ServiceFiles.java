@@ -36,7 +36,8 @@ public record ServiceFiles(
                 service.kind().toString(),
                 "--config",
                 launch.folder().resolve(CONFIG).toString());
-        return files.addJson(CONFIG, config(launch.folder())).command(jvm.options(), launch, main, arguments);
+        List<String> options = service.kind() == ServiceProcess.Kind.MOVER ? jvm.options() : jvm.optionsOfServer();
+        return files.addJson(CONFIG, config(launch.folder())).command(options, launch, main, arguments);
     }
 
     /** The plan lists every node, which is too much to give to each of hundreds of servers. */
