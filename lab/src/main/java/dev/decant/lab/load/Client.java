@@ -34,11 +34,18 @@ public final class Client {
     /** The puts that have stored an empty document, in any site. */
     private final Set<Op> emptied;
 
+    private volatile boolean reserves;
+
     Client(SiteConnections site, List<Table> tables, Recorder recorder, Set<Op> emptied) {
         this.site = site;
         this.emptied = emptied;
         this.tables = tables;
         this.recorder = recorder;
+    }
+
+    /** From now on each single write takes two calls, as the Java client's does. */
+    void reserveFirst() {
+        reserves = true;
     }
 
     public SiteConnections site() {
@@ -58,12 +65,11 @@ public final class Client {
                 op.verb() == Verb.GET ? HttpMethod.GET : op.verb() == Verb.DELETE ? HttpMethod.DELETE : HttpMethod.PUT;
 
         long start = recorder.now();
-        return site.callAbout(
-                        name(op),
-                        ReviewDocuments.key(op.key()),
-                        server,
-                        method,
-                        op.verb() == Verb.BAD_PUT ? Arrays.copyOf(body, body.length - 1) : body)
+        byte[] sent = op.verb() == Verb.BAD_PUT ? Arrays.copyOf(body, body.length - 1) : body;
+        String key = ReviewDocuments.key(op.key());
+        return (reserves && op.verb() != Verb.GET
+                        ? site.reserveAndWrite(name(op), key, server, method, sent)
+                        : site.callAbout(name(op), key, server, method, sent))
                 .thenApply(answer -> {
                     long end = recorder.now();
                     boolean found = op.verb() == Verb.GET && answer.ok();

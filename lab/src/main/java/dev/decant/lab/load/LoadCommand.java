@@ -127,6 +127,13 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(names = "--uniform", description = "Make all tables as busy, and all keys of a table.")
     private boolean uniform;
 
+    /**
+     * Costs what the Java client's writes do, which is a call more. Off, since the benchmarks' figures are for single calls. Turn it on
+     * to size servers for clients that retry their writes. Journal 4262.
+     */
+    @Option(names = "--reserve", description = "Reserve a version before each put and delete, as the Java client does.")
+    private boolean reserves;
+
     @Option(names = "--until-file", description = "End the traffic early, once this file exists.")
     private @Nullable Path untilFile;
 
@@ -192,6 +199,9 @@ public final class LoadCommand implements Callable<Integer> {
             step(create, "created", load::createTables);
             step(preload && !spread, "preloaded", load::preload);
             step(preload && spread, "preloaded", () -> load.preloadPart(clientsOf(load), i -> i % part[1] == part[0]));
+            if (reserves) {
+                load.clients().forEach(Client::reserveFirst);
+            }
             boolean keptConditions = true;
             if (seconds > 0) {
                 try (RacedTable raced = racedHome == null ? null : race(racedHome)) {

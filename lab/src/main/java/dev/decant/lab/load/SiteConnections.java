@@ -160,7 +160,28 @@ public final class SiteConnections implements AutoCloseable {
     /** Unless a server is named, it goes to one beside the key's replicas, if there is one that is not busy. */
     CompletableFuture<HttpAnswer> callAbout(
             String table, String key, Optional<URI> only, HttpMethod method, byte[] body) {
-        String path = "/v1/tables/" + table + "/docs/" + Client.escape(key);
+        return callAbout(table, key, only, method, pathOf(table, "docs", key), body);
+    }
+
+    /** As the Java client writes: it reserves a version first. If that fails, its answer stands for the write's. */
+    CompletableFuture<HttpAnswer> reserveAndWrite(
+            String table, String key, Optional<URI> only, HttpMethod method, byte[] body) {
+        return callAbout(table, key, only, HttpMethod.POST, pathOf(table, "reservations", key), Client.NO_BODY)
+                .thenCompose(reserved -> {
+                    if (!reserved.ok()) {
+                        return CompletableFuture.completedFuture(reserved);
+                    }
+                    String query = "?reservation=" + Client.escape(reserved.json().path("reservation").asText());
+                    return callAbout(table, key, only, method, pathOf(table, "docs", key) + query, body);
+                });
+    }
+
+    private static String pathOf(String table, String kind, String key) {
+        return "/v1/tables/" + table + "/" + kind + "/" + Client.escape(key);
+    }
+
+    private CompletableFuture<HttpAnswer> callAbout(
+            String table, String key, Optional<URI> only, HttpMethod method, String path, byte[] body) {
         return call(only, new Call(method, path, body, "", hints.about(table, key), new CompletableFuture<>()))
                 .thenApply(answer -> {
                     if (!answer.beside().isEmpty()) {
