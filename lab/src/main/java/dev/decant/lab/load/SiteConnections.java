@@ -171,7 +171,8 @@ public final class SiteConnections implements AutoCloseable {
                     if (!reserved.ok()) {
                         return CompletableFuture.completedFuture(reserved);
                     }
-                    String query = "?reservation=" + Client.escape(reserved.json().path("reservation").asText());
+                    String query = "?reservation="
+                            + Client.escape(reserved.json().path("reservation").asText());
                     return callAbout(table, key, only, method, pathOf(table, "docs", key) + query, body);
                 });
     }
