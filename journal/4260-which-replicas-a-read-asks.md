@@ -46,5 +46,5 @@ The p99 there is the machine's noise: a calm one was 7.8, and one turn of the la
 
 ## What still binds: a kill throws away compiled code
 
-The full compiler leaves out every branch that has never been taken. A server's first failed call takes about 40 of them, by the JVM's own record: in `CompletableFuture`, in the selector and Netty's loop, in `Peers`, `Poll` and `NodeLink`. Those methods then run at less than half their speed until they are compiled again. By quarters of a second, the p99 was 21, then 91 and 61, and then 9 ms. A node's neighbour lost 14 such branches. No choice of replicas helps against that, and forbidding the compiler its traps failed in [2300](2300-what-is-left-in-a-request.md).
+The full compiler leaves out every branch that has never been taken. A server's first failed call takes about 40 of them, by the JVM's own record: in `CompletableFuture`, in the selector and Netty's loop, in `Peers`, `Poll` and `NodeLink`. Those methods then run at less than half their speed until they are compiled again. By quarters of a second, the p99 was 21, then 91 and 61, and then 9 ms. In the worst quarter of another run, a third of the loop's samples were in the interpreter, and a quarter in linking lambdas and loading classes for the first look at the group's successors. A neighbour of the node lost 14 such branches. No choice of replicas helps against that, and forbidding the compiler its traps failed in [2300](2300-what-is-left-in-a-request.md).
 The remedy would be a drill: while a server is still being profiled, it breaks a spare connection now and then, with a call open. That was not built. Nor does anything warm a server before it is ready.
