@@ -9,6 +9,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Objects;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Reads the metrics of all movers, or of all storage nodes, on a cluster without TLS. */
 final class ClusterMetrics {
@@ -24,12 +26,22 @@ final class ClusterMetrics {
 
     /** Over all processes and labels. */
     long sum(String metric) {
-        return (long) cluster.processes(role).stream()
-                .flatMap(process -> scrape(process).lines())
-                .filter(line -> line.startsWith(metric))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+        return (long) bySeries().entrySet().stream()
+                .filter(series -> series.getKey().startsWith(metric))
+                .mapToDouble(Map.Entry::getValue)
                 .reduce(Double::sum)
                 .orElseThrow(() -> new IllegalStateException("no process has " + metric));
+    }
+
+    /** Over all processes, by name and labels. */
+    Map<String, Double> bySeries() {
+        return cluster.processes(role).stream()
+                .flatMap(process -> scrape(process).lines())
+                .filter(line -> line.matches("[a-z].* [-0-9.E]+"))
+                .collect(Collectors.toMap(
+                        line -> line.substring(0, line.lastIndexOf(' ')),
+                        line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)),
+                        Double::sum));
     }
 
     private String scrape(ClusterProcess process) {

@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import java.util.stream.Stream;
 
 /** The main job: how fast, and at what cost, tables move under traffic. */
 @Command(name = "move", description = "Move tables under traffic, and check every answer.")
@@ -33,6 +34,13 @@ final class MoveBench implements Callable<Integer> {
 
     @Option(names = "--tables", description = "How many tables move. As many stay. Default: ${DEFAULT-VALUE}.")
     private int tables = 48;
+
+    @Option(
+            names = "--uneven",
+            paramLabel = "MEGABYTES",
+            description = "Also move so much in five uneven tables: rows from 100 bytes to 100 KB, deletion markers,"
+                    + " patched documents, one huge prefix, and a table that is written fast.")
+    private double unevenMegabytes;
 
     private final Report report = new Report();
 
@@ -59,10 +67,12 @@ final class MoveBench implements Callable<Integer> {
         try (Testbed bed = new Testbed(setup, all, report)) {
             bed.load().createTables();
             Preload.run(bed.cluster(), bed.load());
+            UnevenTables uneven = new UnevenTables(bed.operator(), unevenMegabytes);
+            uneven.fill();
             report.progress("loaded %,d documents", Workload.docs(all));
             bed.quiesce();
             bed.startTraffic();
-            Figures figures = measure(bed, moving, warmUp, small);
+            Figures figures = measure(bed, moving, uneven, warmUp, small);
             if (setup.json) {
                 report.json(figures);
             }
@@ -77,27 +87,35 @@ final class MoveBench implements Callable<Integer> {
         Path where = (setup.dir != null ? setup.dir : Path.of(System.getProperty("java.io.tmpdir"))).toAbsolutePath();
         double free = Files.getFileStore(Files.createDirectories(where)).getUsableSpace() / 1e6;
         double fits = (free / replicas - SPARE_MEGABYTES) / copies;
-        if (megabytes > fits) {
+        if (megabytes + unevenMegabytes > fits) {
             throw new IllegalArgumentException("this takes %.0f GB, and %s has %.0f: at most --megabytes %.0f fit"
                     .formatted(
-                            replicas * (megabytes * copies + SPARE_MEGABYTES) / 1e3,
+                            replicas * ((megabytes + unevenMegabytes) * copies + SPARE_MEGABYTES) / 1e3,
                             where,
                             free / 1e3,
                             Math.max(0, fits)));
         }
     }
 
-    private Figures measure(Testbed bed, List<Table> moving, List<Table> warmUp, List<Table> small) {
+    private Figures measure(Testbed bed, List<Table> moving, UnevenTables uneven, List<Table> warmUp, List<Table> small) {
         MoveOperator operator = new MoveOperator(bed.operator());
         operator.move(Workload.trips(warmUp), Duration.ZERO);
         double smallSeconds = smallMoves(operator, small);
         bed.quiesce();
 
         report.progress("measuring");
+        uneven.startWriting();
+        StallReport stalls = new StallReport(bed.cluster());
         MeasuredPeriod quiet = bed.quietWindow();
+        stalls.print("without moves", report);
         report.result("quiet    %s", quiet);
         try (LocalRun run = bed.countInTurns()) {
-            MeasuredPeriod busy = bed.meter().during(() -> moveOutAndBack(run, Workload.trips(moving)));
+            List<PlannedMove> trips = Workload.trips(
+                    Stream.concat(moving.stream(), uneven.tables().stream()).toList());
+            stalls = new StallReport(bed.cluster());
+            MeasuredPeriod busy = bed.meter().during(() -> moveOutAndBack(run, trips));
+            stalls.print("in all batches", report);
+            long failedWrites = uneven.stopWriting();
             Map<String, Double> cpu = run.cpuMicrosPerRow();
             double micros = cpu.values().stream().mapToDouble(it -> it).sum();
             cpu.replaceAll((kind, part) -> Report.round(part));
@@ -110,8 +128,10 @@ final class MoveBench implements Callable<Integer> {
                     Report.round(run.heldP99Ratio()),
                     Report.round(run.heldCpuRatio()),
                     smallSeconds,
-                    bed.meter().failedRequests(),
-                    bed.verify().violations());
+                    bed.meter().failedRequests() + failedWrites,
+                    bed.verify().violations() + uneven.countWrong());
+        } finally {
+            uneven.stopWriting();
         }
     }
 
