@@ -10,10 +10,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import java.util.stream.Stream;
 
 /** The main job: how fast, and at what cost, tables move under traffic. */
 @Command(name = "move", description = "Move tables under traffic, and check every answer.")
@@ -97,7 +97,8 @@ final class MoveBench implements Callable<Integer> {
         }
     }
 
-    private Figures measure(Testbed bed, List<Table> moving, UnevenTables uneven, List<Table> warmUp, List<Table> small) {
+    private Figures measure(
+            Testbed bed, List<Table> moving, UnevenTables uneven, List<Table> warmUp, List<Table> small) {
         MoveOperator operator = new MoveOperator(bed.operator());
         operator.move(Workload.trips(warmUp), Duration.ZERO);
         double smallSeconds = smallMoves(operator, small);

@@ -152,12 +152,14 @@ final class UnevenTables {
     }
 
     private CompletableFuture<Void> send(List<Op> ops) {
-        return client.batch(ops).async().thenAccept(results -> results.stream()
-                .filter(it -> !it.succeeded())
-                .findAny()
-                .ifPresent(it -> {
-                    throw new IllegalStateException("an uneven table could not be filled: " + it);
-                }));
+        return client.batch(ops)
+                .async()
+                .thenAccept(results -> results.stream()
+                        .filter(it -> !it.succeeded())
+                        .findAny()
+                        .ifPresent(it -> {
+                            throw new IllegalStateException("an uneven table could not be filled: " + it);
+                        }));
     }
 
     private Stream<Kind> kinds() {
@@ -166,7 +168,8 @@ final class UnevenTables {
 
     /** In whole batches. */
     private int docs(Kind kind) {
-        return OPS_IN_A_BATCH * (int) Math.ceil(megabytes * 1e6 / Kind.values().length / kind.meanBytes / OPS_IN_A_BATCH);
+        return OPS_IN_A_BATCH
+                * (int) Math.ceil(megabytes * 1e6 / Kind.values().length / kind.meanBytes / OPS_IN_A_BATCH);
     }
 
     private long lastEdition(Kind kind, int number) {
