@@ -25,7 +25,7 @@ Keeping an entry whose next view is equal would spare the requests under way a r
 The wish was to ask only the primary until the site knows of the promotion. It was built so, for moves that are not held ("Let gets ask only the primary until their site knows of the promotion", 38948ee1), and passed all stories and 70 seeds. It was taken back all the same, for three reasons:
 
 1. A get can return a failed write that only the source has. So the move could no longer be promoted without a dead source. The story `gets-skip-no-mirror-that-may-lose-its-source` shows the read that would go back.
-2. A move may pass its barrier on the mirror alone, so that a lagging source holds up nothing. A `consistent` move promises that every site reads the other sites' earlier writes, and a get of the source alone would not. No check found this, as the simulator looks at the mirror there, and not at what servers read.
+2. A move may pass its barrier on the mirror alone, so that a lagging source holds up nothing. A `consistent` move promises that every site reads the other sites' earlier writes, and a get of the source alone would not. No check found this, as the simulator looks at the mirror there, and not at what servers read. The story `gets-skip-no-mirror-of-a-consistent-move` now does.
 3. A read that knows of the promotion may leave out a full source, which another server may still be reading alone.
 
 Writing the mirror first would not mend the first: a write that was sent before the mirror existed can land on the source at any time.

@@ -25,4 +25,11 @@ The code runs cold, so what counts is how much of it a request touches.
 
 **Streams that gather longer were not built.** A study gained 6% at 6,000 requests a second, and 14% at 1,500, from batches four times as long. A barrier can tell the sender that it waits. A feed and a read with `atLeast` cannot, and neither can a write that has yet to leave a site which is about to be lost. All three would wait 300 ms longer in exactly the groups that are busy.
 
+Three clusters at one rate were to give the codec's and the inlining's gains by themselves. The machine was so overloaded that the same build took from 211 to 361 µs, so those runs show nothing. **The figure for four sites was not measured again, and by these shares it is still far above 350.**
+
+## The slow writes after idling
+
+[4162](4162-what-the-fixes-cost.md) saw the writes' p99 at 23 to 71 ms in the first window after the idle one, where 1827d500 had 9.6. Reads were not affected, which points at the disk. No request waits for a foretelling, and idling changes nothing about it.
+A likelier cause, **from reading the code and not from a run**, is `CalmFlush`. It looks every 10 s, and flushes if the last 10 s brought few writes. The idle window lasts 12 s, so it flushes either not at all, or just as the next window begins, and then on all twelve nodes and their one disk at once. Which of the two happens depends on the time from the nodes' start to that window, which is nearly the same in each run of one commit. To test that, run both commits with `--quiet 25`: neither should then show it.
+
 `lab load --reserve` now writes as the Java client does, which the study priced at 110 µs and two packets for each put.
