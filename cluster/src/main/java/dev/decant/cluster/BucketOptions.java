@@ -32,7 +32,7 @@ public final class BucketOptions {
 
     private @Nullable BucketConfig given;
 
-    public void inOwnFolder() {
+    void inOwnFolder() {
         isWanted = true;
     }
 

@@ -103,6 +103,12 @@ public final class ClusterShape {
     @Mixin
     private BucketOptions bucket = new BucketOptions();
 
+    /** With the bucket {@code main}, in the cluster's folder. */
+    public ClusterShape withBucket() {
+        bucket.inOwnFolder();
+        return this;
+    }
+
     /** It is to be changed in place. */
     public BucketOptions bucket() {
         return bucket;

@@ -14,6 +14,7 @@ import dev.decant.operations.tables.TableRequest;
 import dev.decant.operations.tables.TableStatus;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.rounds.Change;
@@ -355,6 +356,34 @@ class BackupsTest {
         world.nodes().nodes().forEach(it -> it.drive().setCrowded(false));
         await(() -> !status(deployment.servers().get(0), name).isRestoring());
         assertThat(withVersions(deployment.servers().get(0), name)).isEqualTo(withVersions());
+    }
+
+    @Test
+    void aCutThatKeepsAPromotedMoveFromSwitchingStopsNoPoint() {
+        deploy();
+        point();
+        MoveRequest held = new MoveRequest(
+                Optional.of("cold"), Optional.of(8), new Order.Terms(Duration.ZERO, true, 0, ""), Optional.empty());
+        String move =
+                ask(role -> role.moves().start(TABLE, held, "test")).order().moveId();
+        await(() ->
+                status(deployment.servers().get(0), "t").move().orElseThrow().step() == Step.CONSISTENT);
+        world.runFor(Duration.ofSeconds(5));
+        world.backend().cutOff(1, true, true);
+        ask(role -> role.moves().promote("t", move));
+        await(() ->
+                status(deployment.servers().get(0), "t").move().orElseThrow().step() == Step.PROMOTED);
+        Map<String, Map<String, String>> expected = new LinkedHashMap<>();
+        for (int i = 0; i < 2; i++) {
+            put("k" + i, "{}");
+            delete("k1" + i);
+            expected.put(point(), withVersions());
+        }
+        assertThat(world.backend().factsOf("t", 0).current().orElseThrow().stillLiveIn("east"))
+                .isNotEmpty();
+
+        world.backend().heal();
+        expected.forEach((point, rows) -> expectRestores(choiceOf(point), rows));
     }
 
     @Test

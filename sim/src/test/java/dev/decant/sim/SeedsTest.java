@@ -54,7 +54,7 @@ class SeedsTest {
     @Test
     @Tag("slow")
     void everyPointThatIsDoneRestoresWhatItsSiteHadAcknowledged() throws Exception {
-        Summary summary = run(new Seeds(Run.FIRST_WITH_BACKUPS, 20));
+        Summary summary = run(new Seeds(Run.FIRST_WITH_BACKUPS, Run.FIRST_WITH_BACKUPS + 19));
 
         assertThat(summary.failures()).isEmpty();
         assertThat(summary.paths().get("restore-checked")).isGreaterThan(100);

@@ -47,6 +47,9 @@ final class PointsBench implements Callable<Integer> {
     @Option(names = "--rounds", description = "Default: ${DEFAULT-VALUE}.")
     private int rounds = 3;
 
+    @Option(names = "--restores", description = "Of the last round's point. Default: ${DEFAULT-VALUE}.")
+    private int restores = 3;
+
     /** Measures the SDK and its HTTP client too. Off, since it needs SeaweedFS, whose own CPU is not counted. Journal 4320. */
     @Option(
             names = "--seaweed",
@@ -60,8 +63,7 @@ final class PointsBench implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Table table = new Table(TABLE, "hot", 16, (int) (megabytes * 1e6 / Workload.BYTES_PER_DOC));
-        ClusterShape shape = setup.shape().frugal(false);
-        shape.bucket().inOwnFolder();
+        ClusterShape shape = setup.shape().frugal(false).withBucket();
         try (Seaweed seaweed = seaweedFolder == null ? null : new Seaweed(seaweedFolder)) {
             if (seaweed != null) {
                 shape.bucket().use(seaweed.bucket());
@@ -69,8 +71,10 @@ final class PointsBench implements Callable<Integer> {
             try (Testbed bed = new Testbed(setup, shape, List.of(table), report)) {
                 bed.load().createTables();
                 report.timed("filling it", bed::preloadUnrecorded);
-                boolean isExact = IntStream.range(0, rounds).allMatch(round -> measure(bed, table, "round-" + round));
-                return isExact && measureClients(bed) ? 0 : 1;
+                IntStream.range(0, rounds).forEach(round -> measurePoints(bed, table, "round-" + round));
+                boolean isExact = IntStream.range(0, restores)
+                        .allMatch(round -> measureRestore(bed, table, "round-" + (rounds - 1)));
+                return isExact && (setup.rate == 0 || measureClients(bed)) ? 0 : 1;
             }
         }
     }
@@ -82,18 +86,26 @@ final class PointsBench implements Callable<Integer> {
                 .sum();
     }
 
-    private boolean measure(Testbed bed, Table table, String backup) {
+    private void measureRest(Testbed bed) {
         bed.quiesce();
         double before = cpuOf(bed);
         Testbed.sleep(setup.quiet());
         idleCores = (cpuOf(bed) - before) / setup.quiet().toSeconds();
         report.result("at rest: %.3f cores", idleCores);
+    }
+
+    private void measurePoints(Testbed bed, Table table, String backup) {
+        measureRest(bed);
         Backups backups = bed.operator().backups();
         backups.schedule(backup, BucketOptions.NAME, TABLE, Duration.ZERO, null).execute();
         timed(bed, table, "a full point", () -> point(backups, backup).bytesWritten());
         timed(bed, table, "no change", () -> point(backups, backup).bytesWritten());
         changeOnePercent(bed, table);
         timed(bed, table, "1% changed", () -> point(backups, backup).bytesWritten());
+    }
+
+    private boolean measureRestore(Testbed bed, Table table, String backup) {
+        measureRest(bed);
         timed(bed, table, "a restore", () -> restore(bed, backup));
         boolean isExact = digestOf(bed, TABLE).equals(digestOf(bed, backup));
         report.result(isExact ? "the restored table is equal" : "THE RESTORED TABLE DIFFERS");
@@ -175,7 +187,7 @@ final class PointsBench implements Callable<Integer> {
         return List.of(countAndSum[0], countAndSum[1]);
     }
 
-    /** Full points and quiet times take turns. */
+    /** Full points and quiet times take turns. A rate of 0 leaves this out. */
     private boolean measureClients(Testbed bed) {
         bed.startTraffic();
         Backups backups = bed.operator().backups();

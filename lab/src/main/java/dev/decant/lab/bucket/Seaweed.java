@@ -3,7 +3,9 @@ package dev.decant.lab.bucket;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.decant.bucket.BucketConfig;
+import dev.decant.bucket.ConfiguredBuckets;
 import dev.decant.lab.load.RetryingCalls;
+import dev.decant.store.port.Bucket;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -29,6 +31,7 @@ public final class Seaweed implements AutoCloseable {
     private static final String BUCKET = "decant";
     private static final String ACCESS_KEY = "testAccessKey7Q2W";
     private static final String SECRET_KEY = "testSecretKey9Z4X";
+    private static final int FIRST_VOLUMES = 7;
     private static final List<String> PORTS = List.of(
             "master.port",
             "master.port.grpc",
@@ -90,10 +93,18 @@ public final class Seaweed implements AutoCloseable {
         builder.environment().clear();
         builder.environment().put("HOME", folder.toString());
         builder.environment().put("GOMAXPROCS", "2");
+
         process = builder.start();
         endOnExit = new Thread(process::destroyForcibly);
         Runtime.getRuntime().addShutdownHook(endOnExit);
-        if (!RetryingCalls.await(Duration.ofMinutes(2), () -> !process.isAlive() || isReady()) || !process.isAlive()) {
+        HttpClient client = HttpClient.newBuilder()
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .version(HttpClient.Version.HTTP_1_1)
+                .build();
+        Bucket bucket =
+                ConfiguredBuckets.open(Map.of(BUCKET, bucket()), Runnable::run).named(BUCKET);
+        if (!RetryingCalls.await(Duration.ofMinutes(2), () -> !process.isAlive() || isReady(client, bucket, folder))
+                || !process.isAlive()) {
             close();
             throw new IOException("SeaweedFS has not started; see " + folder.resolve("weed.log"));
         }
@@ -114,24 +125,21 @@ public final class Seaweed implements AutoCloseable {
         }
     }
 
-    /** A folder of the filer is a bucket. A file in it shows that a volume takes writes. */
-    private boolean isReady() {
-        HttpClient client = HttpClient.newBuilder()
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .version(HttpClient.Version.HTTP_1_1)
-                .build();
+    /**
+     * A folder of the filer is a bucket. It is ready once it has all its first volumes: the master makes one at once and the others 15 s after its
+     * start, and in between concurrent puts hang or fail with a 500.
+     */
+    private boolean isReady(HttpClient client, Bucket bucket, Path folder) {
         try {
-            return client.send(
-                                                    request("filer.port", "/buckets/" + BUCKET + "/ready")
-                                                            .PUT(HttpRequest.BodyPublishers.ofString("ready"))
-                                                            .build(),
-                                                    HttpResponse.BodyHandlers.discarding())
-                                            .statusCode()
-                                    / 100
-                            == 2
-                    && client.send(request("s3.port", "/healthz").build(), HttpResponse.BodyHandlers.discarding())
-                                    .statusCode()
-                            == 200;
+            client.send(
+                    request("filer.port", "/buckets/" + BUCKET + "/")
+                            .POST(HttpRequest.BodyPublishers.noBody())
+                            .build(),
+                    HttpResponse.BodyHandlers.discarding());
+            return bucket.put("ready", new byte[1])
+                            .handle((put, failure) -> failure == null)
+                            .join()
+                    && Files.exists(folder.resolve(BUCKET + "_" + FIRST_VOLUMES + ".dat"));
         } catch (IOException notYet) {
             return false;
         } catch (InterruptedException e) {

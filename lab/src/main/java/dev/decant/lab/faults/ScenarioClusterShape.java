@@ -28,7 +28,7 @@ public enum ScenarioClusterShape {
     ClusterShape shape(ScenarioLength form) {
         ClusterShape shape =
                 new ClusterShape().sites(form.of(2, 4)).servers(2).movers(2).nodeHeapMiB(form.of(384, 768));
-        shape.bucket().inOwnFolder();
+        shape.withBucket();
         if (form == ScenarioLength.SHORT) {
             shape.frugal(true);
         }

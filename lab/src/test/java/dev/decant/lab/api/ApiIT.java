@@ -25,6 +25,7 @@ class ApiIT {
                         .sites(4)
                         .nodes(1)
                         .sharedRing(true)
+                        .withBucket()
                         .servers(1)
                         .movers(2)
                         .secure(true));

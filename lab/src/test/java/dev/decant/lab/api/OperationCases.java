@@ -299,12 +299,16 @@ abstract class OperationCases {
     @Test
     void alertsAndTheDashboardUseOnlyMetricsThatExist() throws IOException {
         api.put("/v1/feeds/watched", "{'tablePrefix':'watched-'}").expect(200);
+        api.put("/v1/backups/watched", "{'bucket':'main','tablePrefix':'watched-'}")
+                .expect(200);
         String metrics = await(
                 () -> String.join("\n", scrapes()),
                 it -> it.contains("decant_agreement_age_seconds")
                         && it.contains("decant_disk_used_bytes")
-                        && it.contains("decant_feed_lag_seconds{"));
+                        && it.contains("decant_feed_lag_seconds{")
+                        && it.contains("decant_backup_interval_seconds{"));
         api.delete("/v1/feeds/watched").expect(200);
+        api.delete("/v1/backups/watched").expect(200);
         for (String file : List.of("alerts.yaml", "dashboard.json")) {
             assertThat(Pattern.compile("\\b(decant|process)_\\w+")
                             .matcher(Files.readString(MONITORING.resolve(file)))

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 class S3BucketIT extends BucketContract {
@@ -25,7 +26,7 @@ class S3BucketIT extends BucketContract {
     private final List<ServerSocket> sockets = new ArrayList<>();
 
     @BeforeAll
-    static void start(@TempDir Path folder) throws IOException {
+    static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
         assumeTrue(Seaweed.isExpected(), "install SeaweedFS, as .ci/run does");
         seaweed = new Seaweed(folder);
         bucket = open(seaweed.bucket());

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * One state of a chain. The table is the merge of the rows in all its files, in any order.
  *
- * @param shards in the order of their hashes
+ * @param shards those of each storage in the order of their hashes
  * @param first what the chain's first point wrote
  * @param later what has been written since
  */

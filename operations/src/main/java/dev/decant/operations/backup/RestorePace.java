@@ -75,7 +75,7 @@ final class RestorePace {
                                 .toList())
                         : askEachHostOf(primary.runs().get(0).group()))
                 .thenAccept(hosts -> hosts.stream()
-                        .filter(it -> it.hasAnswered() && !it.takes(bytes))
+                        .filter(it -> it.hasAnswered() && !it.takes((double) bytes))
                         .findFirst()
                         .ifPresent(full -> {
                             throw new Unavailable("room on the disk of node " + full.name());

@@ -18,6 +18,7 @@ import dev.decant.store.backup.SavedFile;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.Bucket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -28,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Adds one table to a point.
@@ -35,6 +37,9 @@ import java.util.stream.IntStream;
  * <p>It reads the storage to which the site last switched, which has all that the site has acknowledged. A chain belongs to one such
  * switch, its <em>era</em>. It cannot go on through a move, whose fill no log shows, nor be merged with the rows from after a
  * collection, which lack the markers that hide the chain's deleted documents.
+ *
+ * <p>Between a promotion and its switch it reads both storages, as clients do. The site may have switched and lost the record of that, and a
+ * switch waits for every site, so a cut would else stop the backup.
  */
 final class TableSaver {
     private static final int SHARDS_AT_ONCE = 16;
@@ -42,7 +47,12 @@ final class TableSaver {
     /** A step that fails so often may do so because the table has moved, so its facts are read again. */
     private static final int TRIES = 3;
 
-    private record Reading(TableIncarnation table, Storage storage, String era) {}
+    /** A switch normally follows its promotion at once, and saving both storages costs twice as much. */
+    private static final Duration SWITCHES_WITHIN = Duration.ofSeconds(10);
+
+    private record Reading(TableIncarnation table, List<Storage> storages, String era) {}
+
+    private record Source(Storage storage, Shard shard) {}
 
     /** What a try has saved so far. The next goes on from there, unless the era has changed. */
     private static final class Draft {
@@ -65,6 +75,7 @@ final class TableSaver {
     private final BackupJob point;
     private final String name;
     private final long cluster;
+    private final long beganAt;
     private Optional<ChainHead> head;
     private Optional<Draft> draft = Optional.empty();
 
@@ -75,6 +86,7 @@ final class TableSaver {
         this.name = name;
         this.cluster = cluster;
         this.head = head;
+        this.beganAt = bench.ports().loop().nanos();
     }
 
     /** Empty if the site can have acknowledged no write to a table that still has this name. */
@@ -94,16 +106,32 @@ final class TableSaver {
                 .filter(it -> !facts.restoreOf(it).isAwaitedIn(site)
                         && !it.wasNeverServedIn(site, bench.settings().sites()))
                 .map(table -> {
-                    Storage storage = table.lastSwitchIn(site)
-                            .filter(last -> table.stillLiveIn(site).isEmpty())
-                            .orElseThrow(() -> new Unavailable("table " + name + " to switch to its new storage"));
+                    List<Storage> storages = Stream.of(
+                                    table.lastSwitchIn(site).stream(),
+                                    table.stillLiveIn(site).stream(),
+                                    table.primary().stream())
+                            .flatMap(some -> some)
+                            .distinct()
+                            .toList();
+                    if (storages.isEmpty()
+                            || (storages.size() > 1
+                                    && bench.ports().loop().nanos() - beganAt < SWITCHES_WITHIN.toNanos())) {
+                        throw new Unavailable("table " + name + " to switch to its new storage");
+                    }
                     String switched = table.orders().stream()
                             .filter(it ->
                                     it.reached(Step.PROMOTED) && it.order().kind() != Order.Kind.EXPIRY)
                             .map(it -> it.rank().key())
                             .findFirst()
                             .orElse("");
-                    return new Reading(table, storage, String.join(" ", point.bucket(), storage.id(), switched));
+                    return new Reading(
+                            table,
+                            storages,
+                            String.join(
+                                    " ",
+                                    point.bucket(),
+                                    storages.stream().map(Storage::id).collect(Collectors.joining(" ")),
+                                    switched));
                 });
     }
 
@@ -139,18 +167,21 @@ final class TableSaver {
     }
 
     private CompletableFuture<Void> saveShards(Reading reading, Draft into) {
-        List<Shard> shards = Shard.allOf(reading.storage);
+        List<Source> shards = reading.storages.stream()
+                .flatMap(storage -> Shard.allOf(storage).stream().map(shard -> new Source(storage, shard)))
+                .toList();
         return Async.forEach(IntStream.range(0, shards.size()).boxed().toList(), SHARDS_AT_ONCE, index -> {
-            Shard shard = shards.get(index);
-            Key end = Key.first(shard.range().to());
+            Source source = shards.get(index);
+            Key end = Key.first(source.shard.range().to());
             return Async.repeatWhile(
                     () -> !end.equals(into.cuts.get(index)),
-                    () -> run.persist(() -> savePiece(reading, into, index, shard), TRIES));
+                    () -> run.persist(() -> savePiece(reading, into, index, source), TRIES));
         });
     }
 
     /** The whole shard's changes, or else the next file of all its rows. */
-    private CompletableFuture<Void> savePiece(Reading reading, Draft into, int index, Shard shard) {
+    private CompletableFuture<Void> savePiece(Reading reading, Draft into, int index, Source source) {
+        Shard shard = source.shard;
         Optional<ChainManifest.Part> begun = Optional.ofNullable(into.parts.get(index));
         Optional<ChainManifest.Part> before =
                 into.before.map(it -> it.shards().get(index)).filter(it -> begun.isEmpty());
@@ -162,9 +193,9 @@ final class TableSaver {
                 into.cuts.getOrDefault(index, Key.first(shard.range().from())),
                 before.map(ChainManifest.Part::mark));
         // Before, so that the rows are back if they had gone with old disks, and after, in case they went meanwhile.
-        return requireProven(reading, shard)
+        return requireProven(reading, source)
                 .thenCompose(proven -> bench.replicas().atReader(shard, reader -> ask(reader, save), run::isWanted))
-                .thenCompose(saved -> requireProven(reading, shard).thenRun(() -> {
+                .thenCompose(saved -> requireProven(reading, source).thenRun(() -> {
                     List<SavedFile> files = new ArrayList<>((saved.isIncrement() ? before : begun)
                             .map(ChainManifest.Part::files)
                             .orElse(List.of()));
@@ -186,10 +217,10 @@ final class TableSaver {
                 }));
     }
 
-    private CompletableFuture<?> requireProven(Reading reading, Shard shard) {
+    private CompletableFuture<?> requireProven(Reading reading, Source source) {
         return reading.table
                 .owedIn(bench.settings().site())
-                .<CompletableFuture<?>>map(owed -> bench.replicas().requireProven(reading.storage, shard, owed))
+                .<CompletableFuture<?>>map(owed -> bench.replicas().requireProven(source.storage, source.shard, owed))
                 .orElseGet(Async::done);
     }
 
@@ -220,7 +251,7 @@ final class TableSaver {
             PointManifest.Entry entry = new PointManifest.Entry(
                     name,
                     reading.table.number(),
-                    reading.storage.separator(),
+                    reading.table.separator(),
                     manifest.files().stream()
                             .mapToLong(SavedFile::greatestMicros)
                             .max()

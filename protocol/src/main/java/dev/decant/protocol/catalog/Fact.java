@@ -222,7 +222,7 @@ public sealed interface Fact {
             boolean isOneOfSeveral = phase == Phase.WHOLE_IN || phase == Phase.REVERTED;
             return line(
                     rank(),
-                    "x" + phase.code() + (isOneOfSeveral ? detail : ""),
+                    "k" + phase.code() + (isOneOfSeveral ? detail : ""),
                     RecordCodec.out().code(phase).text(detail));
         }
     }
@@ -253,7 +253,7 @@ public sealed interface Fact {
                             new HomeClaim(in.integer(), in.text()),
                             in.code(OfHome.Stage.class),
                             in.list(RecordCodec.In::text));
-                case 'x' -> new OfRestore(rank.incarnation(), in.code(OfRestore.Phase.class), in.text());
+                case 'k' -> new OfRestore(rank.incarnation(), in.code(OfRestore.Phase.class), in.text());
                 case 'e' -> new Elapsed(rank, detail);
                 case 'r' -> detail.isEmpty() ? new Released(rank) : new Switched(rank, detail);
                 case 'w' -> rank.equals(Forgotten.NO_ORDER) ? new Forgotten((int) row.stamp()) : new Waived(rank);

@@ -83,8 +83,8 @@ class RecordCodecTest {
         String rank = Orders.rank(1, 2, 7).key();
 
         assertRefused(
-                () -> Fact.of(new MetadataRow(rank + "z", 1, RecordCodec.out().seal())),
-                "no kind of fact has the code z");
+                () -> Fact.of(new MetadataRow(rank + "x", 1, RecordCodec.out().seal())),
+                "no kind of fact has the code x");
         assertRefused(() -> Fact.of(new MetadataRow(rank + "s65", 1, PROMOTION.value())), "no Step has the code 101");
         assertRefused(() -> Fact.of(new MetadataRow("short", 1, PROMOTION.value())), "cannot be read");
     }

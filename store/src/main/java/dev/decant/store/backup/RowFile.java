@@ -4,7 +4,6 @@ import dev.decant.protocol.row.Row;
 import dev.decant.store.format.Tag;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.port.Buckets;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,7 +34,7 @@ public final class RowFile {
     /** For one thread at a time. */
     public static final class Builder {
         private final Buckets.Compressor compressor;
-        private final ByteArrayOutputStream out = new ByteArrayOutputStream();
+        private final List<byte[]> blocks = new ArrayList<>();
         private final List<Row> block = new ArrayList<>();
         private @Nullable Row first;
         private long weight;
@@ -77,7 +76,7 @@ public final class RowFile {
                     .putInt(plain.length)
                     .put(shrunk);
             whole.putInt(Integer.BYTES, checksumOf(whole.position(HEAD_BYTES)));
-            out.writeBytes(whole.array());
+            blocks.add(whole.array());
             block.clear();
             weightInBlocks = weight;
         }
@@ -85,7 +84,10 @@ public final class RowFile {
         /** Empty if there is no row. */
         public Optional<Built> build() {
             endBlock();
-            byte[] bytes = out.toByteArray();
+            ByteBuffer all = ByteBuffer.allocate(
+                    blocks.stream().mapToInt(it -> it.length).sum());
+            blocks.forEach(all::put);
+            byte[] bytes = all.array();
             return Optional.ofNullable(first)
                     .map(row -> new Built(
                             new SavedFile(Digests.of(bytes), bytes.length, row.key(), greatestMicros), bytes));

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
@@ -141,12 +142,12 @@ final class ShardSaver {
         Key[] cut = {end()};
         return paced(PRIORITY.forBytes(run.lastSizeOf(shard).orElse(Long.MAX_VALUE)), () -> {
                     RowFile.Builder file = new RowFile.Builder(ports.buckets().compressor());
-                    snapshot.scan(shard, save.from(), shard.range().to(), row -> {
+                    snapshot.glance(shard, new KeySpan(save.from(), end()), row -> {
                         if (file.weight() >= fileBytes) {
                             cut[0] = row.key();
                             return false;
                         }
-                        file.add(intact(row));
+                        file.add(intact(row.row()));
                         return true;
                     });
                     return file.build();
