@@ -327,9 +327,12 @@ paths:
     get:
       tags: [Tables]
       operationId: listTables
-      summary: List tables, by name
+      summary: List or find tables
       x-role: reader
       parameters:
+        - {name: contains, in: query, schema: {type: string}, description: Only the names that have this text.}
+        - {name: sort, in: query, schema: {enum: [name, size, rate, idle], default: name}, description: "All but `name` put the greatest first, by a recent survey, and may change between two pages. They need a token without a prefix, as `node` does."}
+        - {name: node, in: query, schema: {type: string}, description: Only the tables whose primary has a replica on this storage node.}
         - {name: sizes, in: query, schema: {type: boolean, default: false}, description: "Also gives each table's `bytes`, for which it asks the storage nodes."}
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/limit"
@@ -1490,6 +1493,23 @@ paths:
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
+  /v1/tables/{table}/top-keys:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      tags: [Watching]
+      operationId: listBusiestKeys
+      summary: List a table's busiest keys
+      description: An estimate from samples of all sites' requests, for about the last 15 seconds. It is empty unless the table is among some server's busiest.
+      x-role: reader
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 20}}
+      responses:
+        "200":
+          description: The busiest first.
+          content: {application/json: {schema: {type: object, required: [keys], properties: {keys: {type: array, items: {type: object, required: [key, requestsPerSecond], properties: {key: {type: [string, "null"], description: "With ordered keys, a prefix. Null if no document has it."}, requestsPerSecond: {type: number}}}}}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
   /v1/top/tokens:
     get:
       tags: [Watching]
@@ -1670,6 +1690,8 @@ components:
         home: {type: string, description: "The one site that decides its conditions, or `any` if each decides for itself. A retired home is shown until its successor decides."}
         keySeparator: {type: [string, "null"], description: Null unless its keys are ordered.}
         pinned: {type: boolean, description: Whether policies and proposed plans leave it alone.}
+        requestsPerSecond: {type: number, description: "With `sort` or `node`, like `bytes`. It is 0 unless the table is among some server's busiest."}
+        idleMillis: {type: integer, description: "With `sort` or `node`: for how long no client has surely used it."}
         bytes: {type: [integer, "null"], description: "With `sizes=true`: an estimate of one copy's size, or null if its nodes did not answer."}
         restoring: {type: boolean, description: "Whether it is being restored from a bucket, and is not whole in this site yet. Its documents get `503` until then."}
         restoreWaitingFor: {type: [string, "null"], description: "Only of one table that is described: what keeps its restore from going on, in words for a person."}
@@ -1824,6 +1846,9 @@ components:
         freeBytes: {type: [integer, "null"]}
         requestsPerSecond: {type: [integer, "null"], description: The reads and writes that it serves as a replica.}
         pendingCompactions: {type: [integer, "null"], description: Its replicas that have a flush or a compaction due or running.}
+        diskBytes: {type: [integer, "null"], description: "Its whole disk, with what other programs have on it."}
+        full: {type: boolean, description: Whether it refuses writes for want of room.}
+        daysUntilFull: {type: [number, "null"], description: "At the pace of the last three to six days. Null unless it has been watched for ten minutes, and has filled."}
         filesSetAside: {type: [integer, "null"], description: The damaged replicas' folders that the node has yet to carry from and delete.}
         release: {type: [string, "null"], description: Null if it does not answer.}
     NodeChange:
@@ -1858,6 +1883,7 @@ components:
       type: object
       required: [server, site, sites, placements, traffic]
       properties:
+        role: {$ref: "#/components/schemas/Role", description: Of the token that asks.}
         cluster: {type: string, description: "The cluster's id, which is the same in all its sites."}
         server: {type: string}
         site: {type: string}
@@ -1891,6 +1917,7 @@ components:
                     down: {type: array, items: {type: string}}
                     catchingUp: {type: array, items: {type: string}}
                     full: {type: array, items: {type: string}, description: The nodes that refuse writes for want of room.}
+                    nearlyFull: {type: array, items: {type: string}, description: The others whose disks are over 90% full.}
                     slow: {type: array, items: {type: string}, description: "The nodes that answer, but take a second for a report, or five times as long as the others for the gets of the answering server. Gets go around them."}
                     failuresToOutage: {type: integer, description: "How many more nodes must fail, at the least, for some documents to lose their quorum."}
               name: {type: string}

@@ -21,6 +21,8 @@ export const url = (parts, ...values) => String.raw(parts, ...values.map(encodeU
 export const get = (path, patience) => call("GET", path, undefined, patience);
 export const post = (path, body, key, patience) => call("POST", path, body && JSON.stringify(body), patience, key);
 
+export const send = (method, path) => call(method, path);
+
 /** For what a token may lack the right to see, on a page that is useful without it. */
 export const getIfAllowed = (path) => get(path).catch((error) => (error.status === 403 ? null : Promise.reject(error)));
 

@@ -3,6 +3,14 @@
 import { h } from "./dom.js";
 import { button } from "./parts.js";
 
+let mayAct = false;
+
+/** The server refuses what a token may not do. This only spares a reader the buttons. */
+export const allowActions = (isOperator) => (mayAct = isOperator);
+
+/** A question belongs to the page and the token that it was asked with. */
+export const closeDialogs = () => document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
+
 // Not randomUUID, which a page over plain HTTP lacks.
 const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
@@ -43,5 +51,6 @@ export function ask({ title, text, fields, confirm, danger, act }) {
 
 /** A button that asks before it acts. The question is fixed at the click, whatever the page shows later. */
 export function action(label, question) {
-  return button(label, () => ask({ confirm: label, ...question }), question.danger ? "danger" : question.kind);
+  const kind = question.danger ? "danger" : question.kind;
+  return mayAct && button(label, () => ask({ confirm: label, ...question }), kind);
 }

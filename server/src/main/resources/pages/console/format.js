@@ -23,6 +23,8 @@ export function duration(seconds) {
   return `${Math.floor(s / 86400)} d ${Math.floor(s / 3600) % 24} h`;
 }
 
+export const etaOf = ({ etaMillis }) => (etaMillis == null ? "unknown" : duration(etaMillis / 1000));
+
 export const secondsBetween = (from, to) => (new Date(to) - new Date(from)) / 1000;
 export const ago = (time) => (time ? `${duration(secondsBetween(time, Date.now()))} ago` : UNKNOWN);
 export const clock = (time) => `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;

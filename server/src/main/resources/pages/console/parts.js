@@ -1,6 +1,5 @@
 // The pieces that every view is made of.
 
-import { url } from "./api.js";
 import { h } from "./dom.js";
 
 const TONES = {
@@ -21,9 +20,15 @@ export function pageHeading(title, aside, ...buttons) {
   return h("div.page-heading", h("h1", title), aside, h("div.buttons", buttons));
 }
 
+/** Parameters without a value are left out. */
+export function address(section, query) {
+  const search = String(new URLSearchParams(Object.entries(query).filter(([, value]) => value)));
+  return `#/${section}${search && "?"}${search}`;
+}
+
 /** Links that give a parameter of the section's address each of the values. Undefined stands for all. */
-export function filters(section, parameter, values, current) {
-  const href = (value) => (value ? url`#/${section}?${parameter}=${value}` : url`#/${section}`);
+export function filters(section, parameter, values, current, kept = {}) {
+  const href = (value) => address(section, { ...kept, [parameter]: value });
   return h(
     "div.filters",
     values.map((value) => h("a", { href: href(value), "aria-current": value === current }, value ?? "all")),

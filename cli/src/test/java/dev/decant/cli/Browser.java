@@ -102,7 +102,7 @@ final class Browser implements AutoCloseable {
         driver.quit();
     }
 
-    private String text() {
+    String text() {
         return driver.findElement(By.tagName("body")).getText();
     }
 

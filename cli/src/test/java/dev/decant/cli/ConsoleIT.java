@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.decant.client.DecantClient;
+import dev.decant.client.PlanTerms;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -54,7 +57,10 @@ class ConsoleIT {
         client.tables().create("plays", "hot", 4).execute();
         browser.click("Tables");
         browser.sees("films", "plays");
-        browser.type("input[type=search]", "fil");
+        browser.type("input[type=search]", "il m");
+        browser.sees("No such tables");
+        browser.type("input[type=search]", "\b\b");
+        browser.sees("films");
         browser.stopsSeeing("plays");
         browser.click("films");
 
@@ -71,7 +77,13 @@ class ConsoleIT {
         browser.sees("Waiting for an operator to resume it");
         confirm("Resume");
         browser.sees("Waiting for an operator to promote it");
+        confirm("Pause");
+        browser.sees("Waiting for an operator to resume it");
         confirm("Promote");
+        browser.sees("to be promoted");
+        browser.click("Resume");
+        browser.sees("and make cold/4 the primary");
+        browser.click("Resume");
         browser.sees("no server reads the old copy");
         assertThat(primaryOf("films")).isEqualTo("cold");
 
@@ -105,7 +117,7 @@ class ConsoleIT {
         browser.stopsSeeing("Hold until promoted by hand");
         confirm("Cancel move");
         assertThat(browser.run("return window.keys.at(-1)")).isNotNull();
-        browser.sees("cancel by", "Start a move");
+        browser.sees("cancel by", "cancel: stays on hot/1", "cancelled", "Start a move");
         browser.stopsSeeing("Roll back");
     }
 
@@ -150,7 +162,7 @@ class ConsoleIT {
         browser.click("quiet-songs");
         browser.sees("songs hot/4 → cold/4");
         browser.stopsSeeing("poems");
-        assertThat(browser.count("section > .bar > div:not([style='width: 0%;'])"))
+        assertThat(browser.count("section > .bar > div.good:not([style='width: 0%;'])"))
                 .isZero();
         browser.photograph("batch");
         confirm("Cancel batch");
@@ -192,6 +204,7 @@ class ConsoleIT {
         browser.sees("hits hot/1 → cold/1");
         confirm("Roll back batch");
         browser.sees("rolled back");
+        browser.stopsSeeing("Roll back batch");
         await().atMost(Duration.ofMinutes(2)).until(() -> primaryOf("hits").equals("hot"));
     }
 
@@ -209,6 +222,7 @@ class ConsoleIT {
         browser.click("Tables");
         browser.click("shop-1");
         browser.sees("hot/1");
+        browser.stopsSeeing("Start a move");
     }
 
     @Test
@@ -222,6 +236,53 @@ class ConsoleIT {
             cluster.heal();
         }
         browser.stopsSeeing("No news from");
+    }
+
+    @Test
+    void aPolicyShowsWhatItWouldMoveAndAPinKeepsATableFromIt() throws IOException {
+        client.tables().create("dusty", "hot", 1).execute();
+        client.policies()
+                .set(
+                        "attic",
+                        PlanTerms.archive(Duration.ofSeconds(1))
+                                .tablePrefix("dusty")
+                                .every(Duration.ofSeconds(5))
+                                .dryRun(true))
+                .execute();
+        try {
+            browser.click("Policies");
+            browser.sees("attic", "only reports", "dusty would be moved");
+            browser.photograph("policies");
+            browser.click("dusty");
+            confirm("Pin");
+            browser.click("Policies");
+            browser.sees("dusty was skipped: it is pinned");
+        } finally {
+            client.policies().delete("attic").execute();
+        }
+        browser.click("Backups");
+        browser.sees("No backup is scheduled");
+    }
+
+    @Test
+    void pagesLeadBackAndNeitherABadAddressNorADialogOutlastsTheNextPage() {
+        IntStream.range(10, 40)
+                .mapToObj(n -> client.tables().create("zleaf-" + n, "hot", 1).async())
+                .toList()
+                .forEach(CompletableFuture::join);
+        browser.run("location.hash = '#/tables/%'");
+        browser.sees("name must match");
+        browser.click("Tables");
+        browser.type("input[type=search]", "leaf-");
+        browser.sees("zleaf-10", "zleaf-34");
+        browser.click("Next page →");
+        browser.sees("zleaf-39");
+        browser.click("← Previous page");
+        browser.click("zleaf-10");
+        browser.click("Start a move");
+        browser.sees("Keep the old copy for");
+        browser.run("history.back()");
+        browser.stopsSeeing("Keep the old copy for");
     }
 
     @Test

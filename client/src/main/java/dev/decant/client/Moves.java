@@ -28,7 +28,7 @@ public final class Moves {
     }
 
     /** The moves of all tables in a state; in any, for null. */
-    public Listing<Move> list(Move.State state) {
+    public Listing<Move> list(Move.@Nullable State state) {
         return new Listing<>(transport, Request.get("moves").query("state", state), "moves", Move.class);
     }
 

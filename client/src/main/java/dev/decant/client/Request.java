@@ -88,6 +88,7 @@ record Request(String method, String target, byte @Nullable [] content, Map<Stri
     boolean isSurvey() {
         return target.startsWith("/v1/plans")
                 || target.startsWith("/v1/placements")
+                || (target.startsWith("/v1/tables?") && (target.contains("sort=") || target.contains("node=")))
                 || (changesSomething() && target.matches("/v1/tables/[^/]+/reverts.*"))
                 || (changesSomething()
                         && target.startsWith("/v1/batches")

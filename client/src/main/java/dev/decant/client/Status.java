@@ -31,11 +31,13 @@ public record Status(
             List<String> down,
             List<String> catchingUp,
             List<String> full,
+            List<String> nearlyFull,
             List<String> slow,
             int failuresToOutage) {
-        /** Servers of release 0.7.0 name no slow nodes. */
+        /** Servers of release 0.7.0 name no slow or nearly full nodes. */
         public Ring {
             slow = slow == null ? List.of() : slow;
+            nearlyFull = nearlyFull == null ? List.of() : nearlyFull;
         }
     }
 

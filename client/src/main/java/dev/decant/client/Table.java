@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param restoring whether it is being restored from a bucket, and is not whole in that server's site yet
  * @param restoreFailed null, or why it cannot become whole
  * @param pinned whether policies and proposed plans leave it alone
+ * @param requestsPerSecond null unless it comes from {@link Tables#find}, like {@code idleMillis}
  */
 public record Table(
         String name,
@@ -31,7 +32,9 @@ public record Table(
         boolean restoring,
         @Nullable String restoreFailed,
         @Nullable String restoreWaitingFor,
-        boolean pinned) {
+        boolean pinned,
+        @Nullable Double requestsPerSecond,
+        @Nullable Long idleMillis) {
     /** Every site decides the table's conditions for itself, so two of them can both win. */
     public static final String ANY_HOME = "any";
 

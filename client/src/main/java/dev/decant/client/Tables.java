@@ -25,6 +25,9 @@ public final class Tables {
 
     private record Home(String home) {}
 
+    /** @param key with ordered keys, a prefix. Null if no document has it */
+    public record HotKey(@Nullable String key, double requestsPerSecond) {}
+
     Tables(Transport transport) {
         this.transport = transport;
     }
@@ -127,10 +130,35 @@ public final class Tables {
         return Busiest.of(transport, "tables", by, limit);
     }
 
+    /** An estimate from samples of all sites' requests, the busiest first. */
+    public Call<List<HotKey>> topKeys(String table, int limit) {
+        record All(List<HotKey> keys) {}
+        return transport
+                .call(Request.get("tables", table, "top-keys").query("limit", limit), All.class)
+                .map(All::keys);
+    }
+
+    /**
+     * With each table's size. Any of the three may be null.
+     *
+     * @param sort {@code name}, or with the greatest first {@code size}, {@code rate} or {@code idle}
+     * @param node only the tables that have a replica on this storage node
+     */
+    public Listing<Table> find(@Nullable String prefix, @Nullable String sort, @Nullable String node) {
+        return new Listing<>(
+                transport,
+                Request.get("tables")
+                        .query("prefix", prefix)
+                        .query("sort", sort)
+                        .query("node", node)
+                        .query("sizes", true),
+                "tables",
+                Table.class);
+    }
+
     /** Like {@link #list(String)}, with each table's {@link Table#bytes}. */
     public Listing<Table> listWithSizes(@Nullable String prefix) {
-        return new Listing<>(
-                transport, Request.get("tables").query("prefix", prefix).query("sizes", true), "tables", Table.class);
+        return find(prefix, null, null);
     }
 
     public Listing<Table> list() {

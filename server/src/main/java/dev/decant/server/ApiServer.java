@@ -18,6 +18,7 @@ import dev.decant.server.api.DocumentRoutes;
 import dev.decant.server.api.DocumentWrites;
 import dev.decant.server.api.FeedRoutes;
 import dev.decant.server.api.GroupRoutes;
+import dev.decant.server.api.HotKeyRoutes;
 import dev.decant.server.api.ImportThrottle;
 import dev.decant.server.api.LevelRoutes;
 import dev.decant.server.api.MoveRoutes;
@@ -33,6 +34,7 @@ import dev.decant.server.api.ReplicaHints;
 import dev.decant.server.api.ScanRoutes;
 import dev.decant.server.api.SiteRoutes;
 import dev.decant.server.api.StatusRoutes;
+import dev.decant.server.api.TableListRoutes;
 import dev.decant.server.api.TableRoutes;
 import dev.decant.server.api.TokenRoutes;
 import dev.decant.server.api.TopRoutes;
@@ -99,7 +101,9 @@ final class ApiServer implements ProcessRole {
                 new OpsRoutes(loop, writes, parser, renderer, new ImportThrottle(loop, role.repairs()::hasBacklog)),
                 new ScanRoutes(role.documents(), role.counts(), renderer),
                 new BackupRoutes(role.backups()),
-                new TableRoutes(role.tables(), role.homes(), role.backups(), role.pins(), components.ports()),
+                new TableRoutes(role.tables(), role.homes(), role.backups(), role.pins()),
+                new TableListRoutes(role.finder(), role.pins(), components.nodes()),
+                new HotKeyRoutes(role.traffic(), role.documents()),
                 new FeedRoutes(role.feeds(), writes.secrets(), renderer),
                 new MoveRoutes(role.moves()),
                 new PlanRoutes(role.plans()),
@@ -120,7 +124,7 @@ final class ApiServer implements ProcessRole {
                         () -> components.store().charters().get().thenApply(StoreAdmin::idOf)),
                 new LevelRoutes(components.store()),
                 new SiteRoutes(loop, components.settings(), components.reports(), role.repairs(), role.siteCommands()),
-                new NodeRoutes(components.settings(), components.nodes(), role.nodes()),
+                new NodeRoutes(components.ports(), components.settings(), components.nodes(), role.nodes()),
                 new GroupRoutes(components.settings(), components.nodes()),
                 new TopRoutes(role.usage()),
                 new PageRoutes());

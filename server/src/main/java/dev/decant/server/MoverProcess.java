@@ -12,6 +12,7 @@ import dev.decant.server.access.RateDivision;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.TokenShares;
 import dev.decant.server.monitoring.BackupGauges;
+import dev.decant.server.monitoring.DiskTrends;
 import dev.decant.server.monitoring.FeedGauges;
 import dev.decant.server.monitoring.NodeGauges;
 import dev.decant.server.monitoring.SiteGauges;
@@ -57,10 +58,14 @@ final class MoverProcess implements ProcessRole {
         // Apart from the reports, which need the catalog: its own nodes may be the ones that are down.
         NodeGauges nodeGauges =
                 new NodeGauges(ports.loop(), components.settings().site(), components.meters());
+        DiskTrends trends = new DiskTrends(ports);
         watchingNodes = new PeriodicTask(
                 ports,
                 () -> SiteReports.EVERY,
-                () -> components.nodes().lookHere().thenAccept(nodeGauges::show));
+                () -> components.nodes().lookHere().thenAccept(rings -> {
+                    nodeGauges.show(rings);
+                    Async.detach(trends.note(components.settings().site(), rings));
+                }));
         FeedLags lags = new FeedLags(components.store(), limits);
         FeedGauges feedGauges = new FeedGauges(components.meters());
         watchingFeeds = new PeriodicTask(ports, lags::rest, () -> lags.look().thenAccept(feedGauges::show));

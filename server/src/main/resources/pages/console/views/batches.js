@@ -1,7 +1,7 @@
 import { get, post, Problem, url } from "../api.js";
 import { action } from "../dialog.js";
 import { h } from "../dom.js";
-import { ago, bytes, duration, number, percent } from "../format.js";
+import { ago, bytes, etaOf, number, percent } from "../format.js";
 import { badge, bar, card, grid, pageHeading, waitingFor } from "../parts.js";
 import { trafficPlots } from "../plots.js";
 import { loadMoves, moveGrid } from "./moves.js";
@@ -18,7 +18,7 @@ export const batchList = {
   render({ batches }) {
     const columns = {
       Batch: link,
-      State: ({ state }) => badge(state),
+      State: (batch) => h("span.badges", stateBadges(batch)),
       Promoted: ({ moves }) => h("div.meter", countsBar(moves), `${number(moves.promoted)} of ${number(moves.total)}`),
       Size: ({ progress }) => bytes(progress.totalBytes),
       Applied: ({ createdAt }) => ago(createdAt),
@@ -49,12 +49,12 @@ export function batchCard(batch) {
     .filter(([kind, tone]) => moves[kind] > 0 || !["warn", "bad"].includes(tone))
     .map(([kind, tone]) => h("span", h(`span.dot.${tone}`), h("strong", number(moves[kind])), kind));
   const copied = `${bytes(progress.bytes)} of ${bytes(progress.totalBytes)} moved (${percent(progress.fraction)} of the work)`;
-  const eta = batch.state === "running" && h("strong", `ETA ${duration(batch.etaSeconds)}`);
+  const eta = batch.state === "running" && h("strong", `ETA ${etaOf(batch)}`);
   return card(
-    [link(batch), badge(batch.state), batch.rolledBack > 0 && badge("rolled back", "warn")],
+    [link(batch), stateBadges(batch)],
     h("div.buttons", steering(batch), undoing(batch)),
-    countsBar(moves),
-    h("div.legend", legend, h("span.rest", copied), eta),
+    hasEnded(batch) ? countsBar(moves) : progressBar(batch),
+    h("div.legend", legend, moves.purged > 0 && h("span", h("strong", number(moves.purged)), "purged"), h("span.rest", copied), eta),
     waitingFor(batch.waitingFor),
   );
 }
@@ -86,16 +86,26 @@ function undoing({ name, moves, rolledBack }) {
       text,
       danger: true,
       async act() {
-        const { skipped } = await post(url`/v1/batches/${name}/${verb}`, undefined, undefined, SWEEP_MILLIS);
+        const { ordered, skipped } = await post(url`/v1/batches/${name}/${verb}`, undefined, undefined, SWEEP_MILLIS);
         const [first] = skipped;
-        if (first) throw new Problem(409, `Done, but for ${number(skipped.length)}. ${first.table}: ${first.reason}`);
+        const count = `Done for ${number(ordered.length)} of ${number(ordered.length + skipped.length)} tables`;
+        if (first) throw new Problem(409, `${count}. ${first.table} was skipped: ${first.reason}`);
       },
     });
   return [
-    sweep("Roll back batch", "rollback", `Take ${number(kept)} tables back, and cancel the other moves.`),
+    rolledBack < moves.promoted &&
+      sweep("Roll back batch", "rollback", `Take ${number(kept)} tables back, and cancel the other moves.`),
     sweep("Expire batch", "expire", `Erase ${number(kept)} ${rolledBack ? "unused" : "old"} copies now, for good.`),
   ];
 }
+
+const stateBadges = ({ state, rolledBack }) => [badge(state), rolledBack > 0 && badge("rolled back", "warn")];
+
+/** Under a greatest rate, all moves of a batch may be copying until just before its end. */
+const progressBar = ({ moves, progress }) => {
+  const promoted = Math.min(progress.fraction, moves.promoted / moves.total);
+  return bar([promoted, TONES.promoted], [progress.fraction - promoted, TONES.moving]);
+};
 
 const link = ({ name }) => h("a", { href: url`#/batches/${name}` }, name);
 

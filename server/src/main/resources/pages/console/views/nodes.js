@@ -1,9 +1,9 @@
 import { get, url } from "../api.js";
 import { h } from "../dom.js";
-import { bytes, number } from "../format.js";
+import { bytes, duration, number } from "../format.js";
 import { badge, bar, card, filters, grid, pageHeading } from "../parts.js";
 
-const TONES = { up: "good", "catching-up": "busy", draining: "warn", down: "bad" };
+const TONES = { up: "good", "catching-up": "busy", draining: "warn", down: "bad", full: "bad", unreachable: "warn" };
 const FILLING = 0.75;
 
 async function allGroups() {
@@ -16,26 +16,33 @@ async function allGroups() {
   return groups;
 }
 
-/** One site at a time, with the nodes that need a look first. */
+const fullness = ({ freeBytes, diskBytes }) => (diskBytes ? 1 - freeBytes / diskBytes : 0);
+
+/** Each gives the figure by which a node comes first. */
+const ORDERS = {
+  trouble: (node) => Number(node.state !== "up" || node.full),
+  disk: fullness,
+  requests: (node) => node.requestsPerSecond ?? 0,
+  replicas: (node) => node.replicas,
+};
+
+/** If no node of a site answers, they may be well, and beyond a cut. */
+export const isOutOfReach = (site, nodes) => nodes.every((it) => it.site !== site || it.state === "down");
+
 export const nodeList = {
   load: () => Promise.all([get("/v1/nodes"), allGroups()]),
 
-  render([{ nodes }, groups], status, { query: { site = status.site } }) {
-    const here = nodes.filter((it) => it.site === site).toSorted((a, b) => (a.state === "up") - (b.state === "up"));
-    const away = groups.flatMap(({ id, ring, replicas }) => {
-      const local = replicas.filter((it) => it.site === site);
-      const voting = local.filter((it) => it.state === "voting").length;
-      return local.filter((it) => it.state !== "voting").map((it) => ({ ...it, id, ring, voting }));
-    });
-    const ofNodes = {
-      Node: ({ name }) => name,
-      Ring: ({ ring }) => ring,
-      Rack: ({ rack }) => rack || "–",
-      State: ({ state }) => badge(state, TONES[state]),
-      Replicas: ({ replicas }) => number(replicas),
-      Disk: disk,
-      "Requests/s": ({ requestsPerSecond }) => number(requestsPerSecond),
-    };
+  render([{ nodes }, groups], status, { query }) {
+    const sites = status.sites.map((it) => it.name);
+    const shown = sites.filter((it) => it === (query.site ?? it));
+    const reached = shown.filter((it) => it === status.site || !isOutOfReach(it, nodes));
+    const away = groups.flatMap(({ id, ring, replicas }) =>
+      reached.flatMap((site) => {
+        const local = replicas.filter((it) => it.site === site);
+        const voting = local.filter((it) => it.state === "voting").length;
+        return local.filter((it) => it.state !== "voting").map((it) => ({ ...it, id, ring, voting }));
+      }),
+    );
     const ofReplicas = {
       Group: ({ id }) => id,
       Ring: ({ ring }) => ring,
@@ -43,18 +50,39 @@ export const nodeList = {
       State: ({ state }) => badge(state, TONES[state] ?? "busy"),
       "Others that vote": ({ voting }) => voting,
     };
-    const sites = status.sites.map((it) => it.name);
+    const well = reached.length === shown.length ? "Every replica votes." : "None in the sites that answer.";
+    const orders = filters("nodes", "sort", Object.keys(ORDERS), query.sort ?? "trouble", query);
     return [
-      pageHeading("Nodes", filters("nodes", "site", sites, site)),
-      card("Rebuilds", "replicas that join, or are down", grid(away, ofReplicas, "Every replica votes.")),
-      h("section.card", grid(here, ofNodes, "This site has no nodes.")),
+      pageHeading("Nodes", filters("nodes", "site", [undefined, ...sites], query.site, query)),
+      card("Rebuilds", "replicas that join, or are down", grid(away, ofReplicas, well)),
+      card("Machines", orders, nodeGrid(nodes, query, status.site)),
     ];
   },
 };
 
-function disk({ usedBytes, freeBytes }) {
-  if (usedBytes == null || freeBytes == null) return "–";
-  const size = usedBytes + freeBytes;
-  const tone = usedBytes / size > FILLING ? "bad" : "second";
-  return h("div.meter", bar([usedBytes / size, tone]), `${bytes(usedBytes)} of ${bytes(size)}`);
+export function nodeGrid(nodes, { site, sort }, ownSite) {
+  const figure = Object.hasOwn(ORDERS, sort) ? ORDERS[sort] : ORDERS.trouble;
+  const sites = [...new Set(nodes.map((it) => it.site))];
+  const unreachable = sites.filter((it) => it !== ownSite && isOutOfReach(it, nodes));
+  const stateOf = (node) => (unreachable.includes(node.site) ? "unreachable" : node.full ? "full" : node.state);
+  const columns = {
+    Node: ({ name }) => name,
+    Site: (node) => node.site,
+    Ring: ({ ring }) => ring,
+    Rack: ({ rack }) => rack || "–",
+    State: (node) => badge(stateOf(node), TONES[stateOf(node)]),
+    Replicas: ({ replicas }) => number(replicas),
+    Disk: disk,
+    "Full in": ({ daysUntilFull }) => duration(daysUntilFull && daysUntilFull * 86400),
+    "Requests/s": ({ requestsPerSecond }) => number(requestsPerSecond),
+  };
+  const shown = nodes.filter((it) => it.site === (site ?? it.site)).toSorted((a, b) => figure(b) - figure(a));
+  return grid(shown, columns, "This site has no nodes.");
+}
+
+/** Other programs' files fill a disk too. */
+function disk(node) {
+  if (node.diskBytes == null) return "–";
+  const meter = bar([fullness(node), fullness(node) > FILLING ? "bad" : "second"]);
+  return h("div.meter", meter, `${bytes(node.freeBytes)} free of ${bytes(node.diskBytes)}`);
 }

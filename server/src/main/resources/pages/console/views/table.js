@@ -1,7 +1,7 @@
-import { get, getIfAllowed, post, url } from "../api.js";
+import { get, getIfAllowed, post, send, url } from "../api.js";
 import { action } from "../dialog.js";
 import { h } from "../dom.js";
-import { bytes, clock, number, percent, shape } from "../format.js";
+import { bytes, clock, etaOf, number, percent, shape } from "../format.js";
 import { badge, bar, card, facts, grid, pageHeading, waitingFor } from "../parts.js";
 import { measure, sizeOf, trafficOf } from "../usage.js";
 import { route, stateBadges, STEPS } from "./moves.js";
@@ -30,9 +30,10 @@ export const tablePage = {
     pageHeading(
       table.name,
       table.primary ? badge(shape(table.primary)) : badge("being created", "busy"),
+      table.primary && pinButton(table),
       table.primary && !isUnderWay(table.move) && startButton(table, status.placements),
     ),
-    facts({ Size: sizeOf(table), "Requests/s": trafficOf(table), Home: table.home }),
+    facts({ Size: sizeOf(table), "Requests/s": trafficOf(table), Home: table.home, Pinned: table.pinned ? "yes" : "no" }),
     move && moveCard(move, table, status.sites),
     h("div.columns", move && factHistory(move), h("div.stack", storageCard(table), audit && auditCard(audit))),
   ],
@@ -50,9 +51,11 @@ function moveCard(move, table, sites) {
       Progress: `${percent(fraction)}, ${number(rows)} rows, ${bytes(move.progress.bytes)}`,
       Order: `${move.kind} by ${move.orderedBy} in ${move.orderedIn}`,
       At: clock(move.orderedAt),
+      ...(isUnderWay(move) && { ETA: etaOf(move) }),
       "Can be undone": canBeUndone(move) ? "yes" : "no",
       Id: h("code", move.id),
     }),
+    move.cancelledBecause && h("p.notice.bad", h("strong", "Cancelled unasked, "), `as ${move.cancelledBecause}.`),
     waitingFor(move.waitingFor),
     timeline(move, sites),
   );
@@ -68,12 +71,15 @@ function steering(move) {
       act: (_, key) =>
         post(url`/v1/tables/${move.table}/moves/${move.id}/${verb}`, undefined, verb === "cancel" && key).then(showLatest),
     });
+  const when = move.paused ? ", once the move is resumed" : "";
+  const promote = steer("Promote", "promote", `Make ${to} the primary${when}.`, { kind: "primary" });
+  const isFree = isUnderWay(move) && (!move.hold || move.released);
   const undo = isUnderWay(move)
     ? steer("Cancel move", "cancel", `Stay on ${from}, and erase the copy on ${to}.`, { danger: true })
     : steer("Roll back", "cancel", `Go back from ${to} to ${from}. No write is lost.`, { danger: true });
   return [
-    move.state === "consistent" && steer("Promote", "promote", `Make ${to} the primary.`, { kind: "primary" }),
-    move.paused && steer("Resume", "resume", "Let the move go on."),
+    move.state === "consistent" && move.hold && !move.released && promote,
+    move.paused && steer("Resume", "resume", `Let the move go on${isFree ? `, and make ${to} the primary` : ""}.`),
     !move.paused && isUnderWay(move) && steer("Pause", "pause", "Stop the move where it is, until it is resumed."),
     canBeUndone(move) && undo,
   ];
@@ -113,6 +119,14 @@ function startButton({ name, id, primary }, placements) {
   });
 }
 
+function pinButton({ name, id, pinned }) {
+  return action(pinned ? "Unpin" : "Pin", {
+    title: name,
+    text: pinned ? "Let policies and proposed plans move it." : "Keep policies and proposed plans from moving it.",
+    act: () => send(pinned ? "DELETE" : "PUT", url`/v1/tables/${name}/pin?id=${id}`),
+  });
+}
+
 function showLatest(move) {
   location.hash = url`#/tables/${move.table}`;
 }
@@ -139,5 +153,7 @@ function auditCard({ entries }) {
 /** "POST /v1/tables/T/moves/ID/pause" is a pause. */
 function inWords(action) {
   const [method, path] = action.split(/[ ?]/);
-  return { PUT: "create", DELETE: "delete" }[method] ?? path.split("/")[6] ?? "move";
+  const [part, , verb] = path.split("/").slice(4);
+  if (part === "pin") return method === "PUT" ? "pin" : "unpin";
+  return verb ?? { moves: "move", reverts: "revert" }[part] ?? part ?? { PUT: "create", DELETE: "delete" }[method];
 }

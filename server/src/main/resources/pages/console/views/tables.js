@@ -3,14 +3,14 @@ import { h } from "../dom.js";
 import { shape } from "../format.js";
 import { grid, pageHeading } from "../parts.js";
 import { measure, sizeOf, trafficOf } from "../usage.js";
-import { nextPage, route, stateBadges } from "./moves.js";
+import { pageLinks, pageQuery, route, stateBadges } from "./moves.js";
 
 const PAGE = 25;
 
-/** The server searches, by prefix in its sorted index of names, so the cost does not grow with the catalog. */
+/** The server searches its index of names. */
 export const tableSearch = {
   async load({ query }) {
-    const page = await get(`/v1/tables?${new URLSearchParams({ ...query, limit: PAGE })}`);
+    const page = await get(`/v1/tables?${pageQuery(query, PAGE)}`);
     measure(page.tables);
     return page;
   },
@@ -18,10 +18,10 @@ export const tableSearch = {
   render({ tables, cursor }, status, { query }) {
     const search = h("input.search", {
       type: "search",
-      placeholder: "Name starts with…",
+      placeholder: "Name has…",
       "aria-label": "Search tables",
-      value: query.prefix,
-      oninput: ({ target }) => location.replace(url`#/tables?prefix=${target.value.trim().toLowerCase()}`),
+      value: query.contains,
+      oninput: ({ target }) => location.replace(url`#/tables?contains=${target.value.trim().toLowerCase()}`),
     });
     const columns = {
       Table: ({ name }) => h("a", { href: url`#/tables/${name}` }, name),
@@ -34,7 +34,7 @@ export const tableSearch = {
     };
     return [
       pageHeading("Tables", search),
-      h("section.card", grid(tables, columns, "No such tables."), nextPage("tables", query, cursor)),
+      h("section.card", grid(tables, columns, "No such tables."), pageLinks("tables", query, cursor)),
     ];
   },
 };

@@ -28,6 +28,10 @@ final class ScenarioJobs {
         if (scenarios.remove(Scenario.ERASURE)) {
             jobs.add(job(List.of(Scenario.ERASURE), Company.USUAL));
         }
+        // It mostly waits for tables to go idle.
+        if (scenarios.remove(Scenario.WEEK)) {
+            jobs.add(job(List.of(Scenario.WEEK), Company.USUAL));
+        }
         for (ScenarioClusterShape layout : ScenarioClusterShape.values()) {
             List<Scenario> alike =
                     scenarios.stream().filter(each -> each.layout == layout).toList();

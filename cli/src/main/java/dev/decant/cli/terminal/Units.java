@@ -30,7 +30,7 @@ public final class Units {
         return String.format(Locale.ROOT, unit == 0 ? "%.0f %s" : "%.1f %s", size, SIZES.get(unit));
     }
 
-    public static String seconds(Number seconds) {
+    public static String seconds(@Nullable Number seconds) {
         if (seconds == null) {
             return "-";
         }
@@ -50,7 +50,7 @@ public final class Units {
         return amount == 0 ? "" : amount + unit;
     }
 
-    public static String decimal(Double value) {
+    public static String decimal(@Nullable Double value) {
         return value == null ? "-" : String.format(Locale.ROOT, "%,.1f", value);
     }
 

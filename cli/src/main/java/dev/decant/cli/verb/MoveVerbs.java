@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
                   decant move start reviews --placement cold --shards 256 --wait
                   decant move start reviews --shards 64 --hold
                   decant move start reviews --collect 7d --retain 0s
-          decant move promote reviews
+                  decant move promote reviews
                   decant move watch reviews --until purged --timeout 10m
                   decant move rollback reviews""")
 public final class MoveVerbs {

@@ -6,6 +6,7 @@ import dev.decant.cli.terminal.Units;
 import dev.decant.client.Machines;
 import dev.decant.client.StorageNode;
 import dev.decant.server.StoreAdmin;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -120,6 +121,7 @@ public final class NodeVerbs {
                 "REPLICAS",
                 "DISK USED",
                 "DISK FREE",
+                "FULL IN",
                 "REQUESTS/S",
                 "COMPACTIONS",
                 "SET ASIDE",
@@ -135,6 +137,12 @@ public final class NodeVerbs {
                     node.replicas(),
                     Units.bytes(node.usedBytes()),
                     Units.bytes(node.freeBytes()),
+                    node.full()
+                            ? "now"
+                            : node.daysUntilFull() == null
+                                    ? null
+                                    : Units.seconds(node.daysUntilFull()
+                                            * Duration.ofDays(1).toSeconds()),
                     node.requestsPerSecond(),
                     node.pendingCompactions(),
                     node.filesSetAside(),

@@ -125,7 +125,11 @@ public final class StatusVerb implements Runnable {
                         site.rings().stream()
                                 .flatMap(ring -> Stream.concat(
                                         trouble(ring),
-                                        Stream.concat(named("full", ring.full()), named("slow", ring.slow())))))
+                                        Stream.of(
+                                                        named("full", ring.full()),
+                                                        named("nearly full", ring.nearlyFull()),
+                                                        named("slow", ring.slow()))
+                                                .flatMap(some -> some))))
                 .collect(Collectors.joining("; "));
         return all.isEmpty() ? null : all;
     }

@@ -33,6 +33,7 @@ import picocli.CommandLine.Parameters;
                 Examples:
                   decant table create reviews --placement hot --shards 16
                   decant table list reviews:
+          decant table list --sort size --node us-east-hot-1
           decant table pin reviews
                   decant table revert reviews --at 2027-01-05T09:00:00Z --dry-run
           decant table delete reviews --retain 7d""",
@@ -146,13 +147,23 @@ public final class TableVerbs {
         }
     }
 
-    @Command(aliases = "ls", description = "List tables by name.")
+    @Command(aliases = "ls", description = "List tables by name, or the largest, busiest or longest idle first.")
     void list(
             @Parameters(paramLabel = "PREFIX", arity = "0..1", description = "Only names that start so.") String prefix,
+            @Option(
+                            names = "--sort",
+                            paramLabel = "name|size|rate|idle",
+                            description = "What to order by (default: name).")
+                    String sort,
+            @Option(
+                            names = "--node",
+                            paramLabel = "NODE",
+                            description = "Only those with a replica on this storage node.")
+                    String node,
             @Mixin LimitOption limit,
             @Mixin CommandSession session) {
         session.show(
-                limit.of(session.client().tables().listWithSizes(prefix), session.terminal()), TableVerbs::summary);
+                limit.of(session.client().tables().find(prefix, sort, node), session.terminal()), TableVerbs::summary);
     }
 
     @Command(
@@ -295,6 +306,9 @@ public final class TableVerbs {
     }
 
     private static Columns summary(List<Table> tables) {
+        if (tables.stream().anyMatch(it -> it.idleMillis() != null)) {
+            return measures(tables);
+        }
         var columns = Columns.headed("TABLE", "PRIMARY", "SIZE", "COPIES", "HOME", "LATEST MOVE");
         for (Table table : tables) {
             Move move = table.move();
@@ -307,6 +321,18 @@ public final class TableVerbs {
                     table.home(),
                     latest);
         }
+        return columns;
+    }
+
+    private static Columns measures(List<Table> tables) {
+        var columns = Columns.headed("TABLE", "PRIMARY", "SIZE", "REQUESTS/S", "IDLE", "PINNED");
+        tables.forEach(it -> columns.row(
+                it.name(),
+                primary(it),
+                Units.bytes(it.bytes()),
+                Units.decimal(it.requestsPerSecond()),
+                it.idleMillis() == null ? null : Units.seconds(it.idleMillis() / 1000),
+                it.pinned() ? "yes" : null));
         return columns;
     }
 

@@ -14,6 +14,7 @@ import dev.decant.lab.faults.scenario.GrowingRing;
 import dev.decant.lab.faults.scenario.LostRack;
 import dev.decant.lab.faults.scenario.NetworkScenarios;
 import dev.decant.lab.faults.scenario.NewMachines;
+import dev.decant.lab.faults.scenario.OperatorsWeek;
 import dev.decant.lab.faults.scenario.OrderedReads;
 import dev.decant.lab.faults.scenario.Overload;
 import dev.decant.lab.faults.scenario.PausedProcesses;
@@ -54,6 +55,8 @@ public enum Scenario {
     TWO_BAD_DISKS(ScenarioClusterShape.REPLICAS, BadDisks::twoAtOnce),
     TWO_BAD_DISKS_WIDE(ScenarioClusterShape.WIDE, BadDisks::twoAtOnce),
     REBALANCE(ScenarioClusterShape.WIDE, Rebalance::run),
+    WEEK(ScenarioClusterShape.REPLICAS, OperatorsWeek::run),
+    WEEK_WIDE(ScenarioClusterShape.WIDE, OperatorsWeek::runWide),
     DEAD_DESTINATION(ScenarioClusterShape.RINGS, DestinationScenarios::dead),
     FULL_DESTINATION(ScenarioClusterShape.RINGS, DestinationScenarios::full),
     CUT(ScenarioClusterShape.REPLICAS, NetworkScenarios::cut),
@@ -116,7 +119,7 @@ public enum Scenario {
     }
 
     boolean needsMount() {
-        return this == FULL_DISK || this == REBALANCE || this == FULL_DESTINATION;
+        return this == FULL_DISK || this == REBALANCE || this == WEEK_WIDE || this == FULL_DESTINATION;
     }
 
     @Override

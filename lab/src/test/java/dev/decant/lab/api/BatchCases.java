@@ -140,6 +140,38 @@ abstract class BatchCases {
     }
 
     @Test
+    void tablesAreFoundByTheirSizeTheirNodeAndTheirNamesAndAHotKeyIsNamed() {
+        sites.create("find:a-little", 1);
+        sites.fill(sites.create("find:b-lot", 2), 200);
+        api.put("/v1/tables/find:b-lot/docs/star", "{}").expect(200);
+        String node = cluster.processes(
+                        ClusterProcess.Role.STORAGE, cluster.sites().get(0))
+                .get(0)
+                .name();
+
+        JsonNode first = await(
+                () -> api.get("/v1/tables?prefix=find:&sort=size&limit=1&node=" + node)
+                        .expect(200),
+                it -> it.at("/tables/0/bytes").asLong() > 0);
+        assertThat(first.at("/tables/0/name").asText()).isEqualTo("find:b-lot");
+        assertThat(api.get("/v1/tables?prefix=find:&sort=size&cursor="
+                                + first.get("cursor").asText())
+                        .expect(200)
+                        .findValuesAsText("name"))
+                .containsExactly("find:a-little");
+        assertThat(api.get("/v1/tables?contains=a-litt").expect(200).findValuesAsText("name"))
+                .containsExactly("find:a-little");
+        api.get("/v1/tables?sort=age").expect(400, "invalid-sort");
+        api.get("/v1/tables?node=none").expect(400, "invalid-node");
+        await(
+                () -> {
+                    sites.last().get("/v1/tables/find:b-lot/docs/star");
+                    return api.get("/v1/tables/find:b-lot/top-keys").expect(200);
+                },
+                it -> it.at("/keys/0/key").asText().equals("star"));
+    }
+
+    @Test
     void whatIsWrongIsRefusedAndNamed() {
         Api.Answer bad = apply(api, "# mine\nnowhere placement=cold\nother shards=3");
         bad.expect(400, "bad-plan");

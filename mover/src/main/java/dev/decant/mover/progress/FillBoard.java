@@ -89,6 +89,10 @@ public final class FillBoard {
                 PARTITION, List.of(new MetadataRow(posting.site + "/" + mover, stamp, posting.toBytes())));
     }
 
+    public boolean isAtWork(String site) {
+        return rates.getOrDefault(site, 0L) > 0;
+    }
+
     public Optional<Entry> find(String site, String move) {
         return Optional.ofNullable(entries.getOrDefault(site, Map.of()).get(move));
     }
@@ -98,16 +102,24 @@ public final class FillBoard {
         long rate = rates.getOrDefault(site, 0L);
         return find(site, move).filter(own -> rate > 0 || own.fraction == 1).map(own -> {
             double work = 0;
+            double vacated = 0;
+            double queued = 0;
             boolean isAhead = true;
             for (Entry other : entries.getOrDefault(site, Map.of()).values()) {
                 isAhead &= !other.move.equals(move);
-                work += workBeforeEndOf(own, other, isAhead);
+                double part = workBeforeEndOf(own, other, isAhead);
+                work += part;
+                if (!own.isQueued && other.priority == own.priority) {
+                    vacated += other.isQueued ? 0 : own.workLeft * paceOf(other, own) - part;
+                    queued += other.isQueued ? (double) other.workLeft : 0;
+                }
             }
-            return work / Math.max(1, rate);
+            // A move that ends leaves its part of the rate to the next in the queue.
+            return (work + Math.min(vacated, queued)) / Math.max(1, rate);
         });
     }
 
-    /** Moves of one priority share the rate as they have lately done, and each that ends leaves its part to the others. */
+    /** Moves of one priority share the rate as they have lately done. */
     private static double workBeforeEndOf(Entry own, Entry other, boolean isAhead) {
         if (own.workLeft == 0 || other.priority < own.priority) {
             return 0;
@@ -118,8 +130,10 @@ public final class FillBoard {
         if (own.isQueued) {
             return other.isQueued && !isAhead ? 0 : (double) other.workLeft;
         }
-        double pace =
-                own.workPerSecond > 0 && other.workPerSecond > 0 ? (double) other.workPerSecond / own.workPerSecond : 1;
-        return other.isQueued ? 0 : Math.min((double) other.workLeft, own.workLeft * pace);
+        return other.isQueued ? 0 : Math.min((double) other.workLeft, own.workLeft * paceOf(other, own));
+    }
+
+    private static double paceOf(Entry other, Entry own) {
+        return own.workPerSecond > 0 && other.workPerSecond > 0 ? (double) other.workPerSecond / own.workPerSecond : 1;
     }
 }

@@ -140,7 +140,11 @@ public final class FillMeter {
         ports.loop().after(PERIOD, this::tick);
         boolean isMoving = measureSpeed(now, hasWork);
         List<FillBoard.Entry> entries = new ArrayList<>();
-        fills.forEach((move, fill) -> entries.add(reckon(move, fill, (now - tickedAt) / 1e9)));
+        fills.forEach((move, fill) -> {
+            if (fill.hasBegun()) {
+                entries.add(reckon(move, fill, (now - tickedAt) / 1e9));
+            }
+        });
         tickedAt = now;
         queue.get()
                 .limit(MOST_QUEUED)

@@ -8,7 +8,8 @@ import dev.decant.mover.pacing.RateShare;
  */
 final class FillSpeed {
     private static final double USUAL_BYTES_PER_SECOND = 75e6;
-    private static final double USUAL_WEIGHT = 0.5;
+    /** For a first move without a greatest rate. Most pieces are verified by the log, and no row is read. */
+    private static final double USUAL_WEIGHT = 0.1;
 
     private RecentRate loads = new RecentRate();
     private RecentRate verifications = new RecentRate();

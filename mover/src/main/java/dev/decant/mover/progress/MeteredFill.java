@@ -54,6 +54,10 @@ final class MeteredFill {
         of(pass).hasEnded = true;
     }
 
+    boolean hasBegun() {
+        return size > 0 || !load.tallies.isEmpty();
+    }
+
     boolean hasEnded() {
         return verification.hasEnded;
     }

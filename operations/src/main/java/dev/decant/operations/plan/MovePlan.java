@@ -168,6 +168,13 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
             int comment = text.indexOf('#');
             String content = (comment < 0 ? text : text.substring(0, comment)).strip();
             try {
+                content.codePoints()
+                        .filter(it -> it > '~')
+                        .findFirst()
+                        .ifPresent(it -> require(
+                                false,
+                                "remove the character U+%04X (%s), which may stand only in a comment"
+                                        .formatted(it, Character.getName(it))));
                 if (!content.isEmpty()) {
                     take(List.of(content.split("\\s+", MOST_WORDS)));
                 }

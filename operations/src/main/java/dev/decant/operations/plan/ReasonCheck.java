@@ -39,7 +39,7 @@ public record ReasonCheck(Catalog catalog, StorageSizer sizer, UsageReader usage
                                 "a client has used it since"));
             case USED ->
                 CompletableFuture.completedFuture(
-                        unless(traffic.rateOf(table) > reason.figure(), "it is no longer busy"));
+                        unless(traffic.rateOf(table) > (double) reason.figure(), "it is no longer busy"));
             case HOT ->
                 sizer.size(primary)
                         .thenApply(bytes -> unless(
@@ -49,7 +49,7 @@ public record ReasonCheck(Catalog catalog, StorageSizer sizer, UsageReader usage
                                                                 bytes,
                                                                 traffic.rateOf(table),
                                                                 traffic.keysOf(table),
-                                                                reason.figure())
+                                                                (double) reason.figure())
                                                         .shards()
                                                 > primary.shards(),
                                 "it no longer needs more shards"));

@@ -24,11 +24,8 @@ record ShardNeed(int shards, double busiest, double unsplittable) {
         double busiest = Math.max((rate - ofHotKeys) / shards, keys.ofBusiestShard(primary, HOT_KEY * mostOfShard));
         double needed = Math.max((double) bytes / SHARD_BYTES, shards * busiest / mostOfShard);
         boolean isTooBusy = Math.max(rate / shards, keys.ofBusiestShard(primary, Double.MAX_VALUE)) > mostOfShard;
+        int atHalf = (int) Math.min(MOST_SHARDS, Math.ceil(2 * needed));
         return new ShardNeed(
-                needed > shards
-                        ? Integer.highestOneBit((int) Math.min(MOST_SHARDS, Math.ceil(2 * needed)) * 2 - 1)
-                        : shards,
-                busiest,
-                isTooBusy ? ofHotKeys : 0);
+                needed > shards ? Integer.highestOneBit(2 * atHalf - 1) : shards, busiest, isTooBusy ? ofHotKeys : 0);
     }
 }

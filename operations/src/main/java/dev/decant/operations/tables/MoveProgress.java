@@ -65,10 +65,14 @@ record MoveProgress(Map<String, FillMark> marks, FillBoard board) {
         List<Double> known = filling.stream()
                 .flatMap(site -> board.secondsLeft(site, move.order().moveId()).stream())
                 .toList();
-        // In the first moment, some sites have yet to say that they have begun.
+        // In its first second, a site may have yet to post the move. One that posts nothing after that is in trouble.
+        boolean isHeard = filling.stream()
+                .allMatch(site -> board.secondsLeft(site, move.order().moveId()).isPresent()
+                        || marks.isEmpty()
+                        || (!marks.containsKey(site) && board.isAtWork(site)));
         return known.stream()
                 .max(Double::compare)
-                .filter(any -> known.size() == filling.size() || marks.isEmpty())
+                .filter(any -> isHeard)
                 .map(seconds -> steps.plusMillis((long) (1000 * seconds)));
     }
 

@@ -374,7 +374,7 @@ public final class TableCommands {
         }
     }
 
-    private CompletableFuture<Optional<TableStatus>> describeIfThere(String table) {
+    CompletableFuture<Optional<TableStatus>> describeIfThere(String table) {
         return commandQueue
                 .look(table)
                 .thenCompose(facts -> facts.current().isEmpty()

@@ -95,6 +95,12 @@ class MovePlanTest {
     }
 
     @Test
+    void namesACharacterThatCannotBeSeen() {
+        assertThat(MovePlan.parse("a\u00a0shards=4 # \u00e9").problems().get(0).message())
+                .contains("U+00A0 (NO-BREAK SPACE)");
+    }
+
+    @Test
     void aByteOrderMarkChangesNothing() {
         String plan = "# Split it.\r\nreviews shards=4\r\n";
 

@@ -2,28 +2,36 @@ package dev.decant.server.api;
 
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.nodes.NodeChanges;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
+import dev.decant.server.monitoring.DiskTrends;
 import dev.decant.server.monitoring.NodeMonitor;
 import dev.decant.server.monitoring.NodeMonitor.RingView;
 import dev.decant.server.monitoring.NodeStatus;
 import dev.decant.server.monitoring.NodeStatus.Figures;
 import dev.decant.store.format.NodeRef;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The storage nodes of every site that is not retired, as this site hears of them, and adding, draining and removing them. */
-public record NodeRoutes(Settings settings, NodeMonitor monitor, NodeChanges changes) implements RouteGroup {
+public record NodeRoutes(Ports ports, Settings settings, NodeMonitor monitor, NodeChanges changes)
+        implements RouteGroup {
     static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,127}";
     static final String DRY_RUN = "dryRun";
     private static final String ACCEPT_LOSS = "acceptLoss";
+    private static final Duration PATIENCE_FOR_TRENDS = Duration.ofMillis(300);
 
     record WantedNode(String site, String ring, String address, String rack) {
         private static final int MOST_PORT = 65_535;
@@ -60,6 +68,9 @@ public record NodeRoutes(Settings settings, NodeMonitor monitor, NodeChanges cha
 
             @Nullable Long usedBytes,
             @Nullable Long freeBytes,
+            @Nullable Long diskBytes,
+            boolean full,
+            @Nullable Double daysUntilFull,
             @Nullable Long requestsPerSecond,
 
             @Nullable Long pendingCompactions,
@@ -121,19 +132,27 @@ public record NodeRoutes(Settings settings, NodeMonitor monitor, NodeChanges cha
     }
 
     private CompletableFuture<Reply> list(ApiCall call) {
+        // The nodes must show while the catalog is down.
+        CompletableFuture<Map<String, DiskTrends.Trend>> ifPrompt = new DiskTrends(ports)
+                .read()
+                .exceptionally(failure -> Map.of())
+                .applyToEither(
+                        Async.sleep(ports.loop(), PATIENCE_FOR_TRENDS).thenApply(late -> Map.of()), read -> read);
         return monitor.look()
-                .thenApply(rings -> rings.stream()
-                        .flatMap(ring -> ring.nodes().stream()
-                                .filter(node -> !settings.siteRegistry()
-                                        .facts()
-                                        .retired()
-                                        .contains(node.site()))
-                                .map(node -> show(ring, node)))
-                        .toList())
+                .thenCombine(
+                        ifPrompt,
+                        (rings, trends) -> rings.stream()
+                                .flatMap(ring -> ring.nodes().stream()
+                                        .filter(node -> !settings.siteRegistry()
+                                                .facts()
+                                                .retired()
+                                                .contains(node.site()))
+                                        .map(node -> show(ring, node, trends)))
+                                .toList())
                 .thenApply(nodes -> Reply.json(200, new NodeList(nodes)));
     }
 
-    private ShownNode show(RingView ring, NodeStatus node) {
+    private ShownNode show(RingView ring, NodeStatus node, Map<String, DiskTrends.Trend> trends) {
         Figures figures = node.figures();
         return new ShownNode(
                 node.name(),
@@ -145,6 +164,11 @@ public record NodeRoutes(Settings settings, NodeMonitor monitor, NodeChanges cha
                 node.replicas(),
                 known(figures.usedBytes()),
                 known(figures.freeBytes()),
+                known(figures.diskBytes()),
+                node.isFull(),
+                Optional.ofNullable(trends.get(node.name()))
+                        .flatMap(it -> it.daysUntilFull(ports.loop().wallMicros() / 1000, figures.freeBytes()))
+                        .orElse(null),
                 known(figures.requestsPerSecond()),
                 known(figures.pendingCompactions()),
                 known(figures.filesSetAside()),

@@ -1,5 +1,6 @@
 package dev.decant.server.api;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.decant.mover.agreement.RepairRequests;
 import dev.decant.mover.agreement.RepairWatermark;
 import dev.decant.mover.config.Settings;
@@ -81,6 +82,9 @@ public record StatusRoutes(
         }
     }
 
+    /** @param role of the token that asks */
+    record Shown(@JsonUnwrapped Status status, Role role) {}
+
     @Override
     public void addTo(Routes routes) {
         routes.get("/v1/status", Role.READER, this::status).checkingPrefixItself();
@@ -98,7 +102,11 @@ public record StatusRoutes(
                                 .thenCombine(
                                         repairs.agreement(call.sentAt()),
                                         (level, agreed) -> summarize(id, level, sites, agreed))))
-                .thenApply(status -> Reply.json(200, call.grant().coversAllTables() ? status : status.outline()));
+                .thenApply(status -> Reply.json(
+                        200,
+                        new Shown(
+                                call.grant().coversAllTables() ? status : status.outline(),
+                                call.grant().role())));
     }
 
     private CompletableFuture<List<Site>> sites(List<RingView> rings) {

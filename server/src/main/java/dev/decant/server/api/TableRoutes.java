@@ -10,20 +10,15 @@ import dev.decant.operations.tables.TableRequest;
 import dev.decant.operations.tables.TableStatus;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.TableRef;
-import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Storage;
-import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Reply;
-import dev.decant.server.http.Route.Lane;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,12 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Creating, showing and deleting tables. */
-public record TableRoutes(TableCommands tables, HomeCommands homes, BackupCommands backups, Pins pins, Ports ports)
+public record TableRoutes(TableCommands tables, HomeCommands homes, BackupCommands backups, Pins pins)
         implements RouteGroup {
-    private static final TablePrefixFilter LISTING = new TablePrefixFilter("tables");
-    private static final Duration PATIENCE_FOR_SIZES = Duration.ofSeconds(3);
-    private static final int SIZES_AT_ONCE = 32;
-
     record Shape(
             String placement,
             Integer shards,
@@ -92,8 +83,6 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
         }
     }
 
-    record Sized(@JsonUnwrapped TableJson table, @Nullable Long bytes) {}
-
     record Waiting(@JsonUnwrapped TableJson table, @Nullable String restoreWaitingFor) {}
 
     record Deleted(String name, Duration retain) {}
@@ -112,10 +101,6 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/tables", Role.READER, this::list)
-                .withQuery("prefix", "limit", "cursor", "sizes")
-                .in(Lane.LISTING)
-                .checkingPrefixItself();
         routes.get("/v1/tables/{table}", Role.READER, this::describe);
         routes.put("/v1/tables/{table}", Role.OPERATOR, this::create).withQuery("id");
         routes.put("/v1/tables/{table}/home", Role.OPERATOR, this::giveHome)
@@ -132,36 +117,8 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
         routes.get("/v1/tables/{table}/deleted", Role.OPERATOR, this::listDeleted);
     }
 
-    private CompletableFuture<Reply> list(ApiCall call) {
-        // Gives each table's size. Off, since it asks the storage nodes. Turn it on for a list that a person reads. Not
-        // measured; journal 1961.
-        boolean withSizes = InputValidation.flag(call, "sizes");
-        Map<String, Long> sizes = new HashMap<>();
-        Set<TableRef> pinned = new HashSet<>();
-        return LISTING.page(
-                call,
-                (prefix, from, limit) -> tables.list(prefix, from, limit)
-                        .thenCompose(page -> CompletableFuture.allOf(
-                                        pinnedAmong(page.items()).thenAccept(pinned::addAll),
-                                        withSizes ? measure(page.items(), sizes) : Async.done())
-                                .thenApply(read -> page)),
-                table -> withSizes
-                        ? new Sized(
-                                TableJson.of(table, pinned, call.grant()),
-                                sizes.get(table.table().name()))
-                        : TableJson.of(table, pinned, call.grant()));
-    }
-
-    private CompletableFuture<Set<TableRef>> pinnedAmong(List<TableStatus> inOrder) {
-        return inOrder.isEmpty()
-                ? CompletableFuture.completedFuture(Set.of())
-                : pins.between(
-                        inOrder.get(0).table().name(),
-                        inOrder.get(inOrder.size() - 1).table().name());
-    }
-
     private CompletableFuture<Reply> show(int status, TableStatus table, ApiCall call) {
-        return pinnedAmong(List.of(table))
+        return pins.between(call.table(), call.table())
                 .thenApply(pinned -> Reply.json(status, TableJson.of(table, pinned, call.grant())));
     }
 
@@ -173,23 +130,6 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
             }
             return pins.set(table.table(), isPinned).thenCompose(set -> show(200, table, call));
         });
-    }
-
-    /** The list is worth showing while storage nodes are down, so a size that does not come in time is left out. */
-    private CompletableFuture<Object> measure(List<TableStatus> page, Map<String, Long> sizes) {
-        CompletableFuture<Void> patience = Async.sleep(ports.loop(), PATIENCE_FOR_SIZES);
-        return CompletableFuture.anyOf(
-                patience,
-                Async.forEach(
-                        page,
-                        SIZES_AT_ONCE,
-                        table -> table.primary()
-                                .filter(inTime -> !patience.isDone())
-                                .map(primary -> Async.bestEffort(ports.capacity()
-                                        .size(primary)
-                                        .thenAccept(
-                                                bytes -> sizes.put(table.table().name(), bytes))))
-                                .orElse(Async.done())));
     }
 
     private CompletableFuture<Reply> describe(ApiCall call) {

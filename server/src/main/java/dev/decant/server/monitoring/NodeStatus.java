@@ -73,6 +73,11 @@ public record NodeStatus(
                 figures);
     }
 
+    /** As the alert counts it, with what other programs have on the disk. */
+    boolean isNearlyFull() {
+        return !isFull && figures.freeBytes >= 0 && figures.freeBytes < figures.diskBytes / 10;
+    }
+
     private static String stateOf(Standing.Stage stage, int replicas, NodeCalls.@Nullable Report report) {
         boolean isEmpty = replicas == 0
                 && (report == null

@@ -13,6 +13,7 @@ public record RingHealth(
         List<String> down,
         List<String> catchingUp,
         List<String> full,
+        List<String> nearlyFull,
         List<String> slow,
         int failuresToOutage) {
 
@@ -23,6 +24,10 @@ public record RingHealth(
                 named(nodes, NodeStatus.DOWN),
                 named(nodes, NodeStatus.CATCHING_UP),
                 nodes.stream().filter(NodeStatus::isFull).map(NodeStatus::name).toList(),
+                nodes.stream()
+                        .filter(NodeStatus::isNearlyFull)
+                        .map(NodeStatus::name)
+                        .toList(),
                 nodes.stream().filter(NodeStatus::isSlow).map(NodeStatus::name).toList(),
                 failuresToOutage);
     }

@@ -29,6 +29,7 @@ class ProgressTest {
     private record Look(double at, double fraction, Optional<Duration> eta) {}
 
     private int movesAtOnce = Limits.STANDARD.movesAtOnce();
+    private int lanes = Limits.STANDARD.lanes();
 
     private final Fleet fleet = new Fleet(1, new Limits() {
         @Override
@@ -45,6 +46,11 @@ class ProgressTest {
         public int movesAtOnce() {
             return movesAtOnce;
         }
+
+        @Override
+        public int lanes() {
+            return lanes;
+        }
     });
 
     private final List<Look> looks = new ArrayList<>();
@@ -58,23 +64,34 @@ class ProgressTest {
         expectTrue();
     }
 
-    /** Nothing tells the mover this proportion, and it learns it from the first move. */
-    @ParameterizedTest
-    @CsvSource({"2000, 100", "700, 1400"})
-    void ofAMoveThatOnlyItsNodesHoldBack(int loadNanos, int verifyNanos) {
-        fleet.create(List.of("t"), "hot", "/", 1200);
+    /** Its verification goes by the log, and costs little. */
+    @Test
+    void ofAMoveThatOnlyItsNodesHoldBack() {
+        // With more, chunks would wait past their timeout.
+        lanes = 1;
+        fleet.create(List.of("t"), "hot", "", 2000);
+        // Each site's nodes do one chunk at a time, however many the mover offers.
+        long[] busyUntil = new long[2];
         fleet.world.nodes().network().intercept(request -> {
-            if (request.call().body() instanceof TransferCalls.Send send) {
+            if (request.call().body() instanceof TransferCalls.Send) {
+                long bytes = request.calls().stream()
+                        .map(it -> (TransferCalls.Send) it.body())
+                        .filter(it -> it.baseline().isPresent())
+                        .mapToLong(it ->
+                                Math.min(it.bytes(), (long) (it.range().fraction() * 2000 * Fleet.DOCUMENT_BYTES)))
+                        .sum();
+                int site = request.caller().site();
+                long now = fleet.world.timeline().now();
+                busyUntil[site] = Math.max(busyUntil[site], now) + bytes * 1200;
+                long due = busyUntil[site];
                 request.holdAnswer(go -> fleet.world
                         .timeline()
-                        .after(send.bytes() * (send.baseline().isPresent() ? loadNanos : verifyNanos), go));
+                        .after(Math.max(0, due - fleet.world.timeline().now()), go));
             }
             return false;
         });
         watch(fleet.start("t", "cold", 1, false, 0), 1);
-        looks.clear();
-        fleet.world.runFor(ofSeconds(10));
-        watch(fleet.start("t", "hot", 1, false, 0), 1);
+
         expectTrue();
     }
 
@@ -114,7 +131,7 @@ class ProgressTest {
         watch(last, 1);
 
         assertThat(last.progress().fraction()).isZero();
-        expectTrueEtas(looks);
+        expectTrueEtas(looks.stream().filter(it -> it.fraction == 0).toList());
     }
 
     @ParameterizedTest

@@ -50,10 +50,7 @@ public final class Rebalance {
 
     private void play(Load ballast) {
         ballast.createTables();
-        String one = groups().get(0).id();
-        awaitPurged(apply(ballast.tables().stream()
-                .map(it -> "%s groups=%s:%d".formatted(it.name(), one, SHARDS) + " retain=0s\n")
-                .collect(Collectors.joining())));
+        crowd(run, ballast);
         ballast.preload();
         try (Traffic traffic = ballast.start(RequestMix.PLAIN, run.rate() / 10)) {
             int before = groups().size();
@@ -76,8 +73,17 @@ public final class Rebalance {
         moveBesideFullNode(run.subjectOf(ballast));
     }
 
+    /** Puts all of the tables in one group. */
+    static void crowd(ScenarioRun run, Load tables) {
+        Rebalance ring = new Rebalance(run);
+        String one = ring.groups().get(0).id();
+        ring.awaitPurged(ring.apply(tables.tables().stream()
+                .map(it -> "%s groups=%s:%d".formatted(it.name(), one, it.shards()) + " retain=0s\n")
+                .collect(Collectors.joining())));
+    }
+
     private void evenOut() {
-        run.note("before the plan, disks have " + disks());
+        run.note("before the plan, disks have " + disks(run));
         Batches.Proposal plan = operator.batches().planRebalance().execute();
         run.note(plan.plan().lines().filter(it -> it.startsWith("#")).collect(Collectors.joining(" ")));
         Batch batch = apply(plan.plan().replace(" id=", " retain=0s id="));
@@ -89,16 +95,20 @@ public final class Rebalance {
         awaitPurged(batch);
         Batches.Proposal second = operator.batches().planRebalance().execute();
         run.expect(second.moves() == 0, "a second plan is not empty: " + second.plan());
+        awaitEven(run);
+    }
+
+    static void awaitEven(ScenarioRun run) {
         try {
             run.await(
                     "the disks to be within 15% of even",
                     () -> {
                         LongSummaryStatistics all =
-                                disks().stream().mapToLong(it -> it).summaryStatistics();
+                                disks(run).stream().mapToLong(it -> it).summaryStatistics();
                         return all.getMax() <= 1.15 * all.getAverage() && all.getMin() >= 0.85 * all.getAverage();
                     });
         } finally {
-            run.note("after the plan, disks have " + disks());
+            run.note("after the plan, disks have " + disks(run));
         }
     }
 
@@ -148,8 +158,8 @@ public final class Rebalance {
     }
 
     /** The files of rows, in KiB. The logs are left out: on tables this small they are as large as the rows. */
-    private List<Long> disks() {
-        return run.faultCluster().nodes(site, "hot").stream()
+    static List<Long> disks(ScenarioRun run) {
+        return run.faultCluster().nodes(run.sites().get(0), "hot").stream()
                 .map(node -> new DataFolderFaults(node)
                                 .files(".*\\.sst").stream()
                                         .mapToLong(it -> it.toFile().length())
