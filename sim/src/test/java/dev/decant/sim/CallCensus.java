@@ -153,7 +153,7 @@ final class CallCensus {
     }
 
     private Count traffic(Function<ServerRole, CompletableFuture<?>> request) {
-        int requests = (int) (REQUESTS_PER_NODE_AND_SECOND * nodes * WINDOW.toSeconds());
+        int requests = (int) (WINDOW.toSeconds() * REQUESTS_PER_NODE_AND_SECOND * nodes);
         return count(requests, () -> {
             List<CompletableFuture<?>> answers = new ArrayList<>();
             for (int i = 0; i < requests; i++) {
