@@ -53,7 +53,7 @@ A batch takes 16 to 19 times the limit, and **the machines mostly wait.** So coo
 1. **Too few pieces are under way.** For half of the time a node works far below its budget, with nothing queued. A group's three replicas take each piece in step, so all go at the slowest one's pace, and every table lies in every group. One slow machine of 36 thus sets the time of all four sites.
 2. **The last machines are slower ones, with the same work.** Their hosts take up to half of their cores. The budget counts that, and moves' own work that nobody was charged for, as clients' load, so it shrinks just where the work queues.
 3. **A slow replica is taken for one that missed the fill.** In the warm-up, two nodes that had ingested every file copied 180 shards again from their neighbours, with half a core that no budget paced. Verifying took as long as filling.
-4. **Only a quarter of the CPU is the copy.** Of a row's 400 to 450 µs in the nodes' threads in the batches in turns, the workers take 135, the loops 100, compaction 50 to 70, and the writers 40.
+4. **Only a third of the CPU is the copy.** Of a row's 400 to 450 µs in the nodes' threads in the batches in turns, the workers take 135, the loops 100, compaction 50 to 70, and the writers 40.
 5. **Steps take 20 to 35 s for the median move,** from its fill to its promotion. The status mostly named a server that had yet to answer a handshake, in the overloaded site.
 
 I had expected the budget to bind everywhere, as it does on one machine. It bound for a third of the time.
