@@ -86,7 +86,7 @@ class RingBalancerTest {
     /** The machines are even all along: each has two replicas of 2 TB, and six empty ones that the ring has just been given. */
     @Test
     void shrinksGroupsThatAreTooLargeToRebuild() {
-        int machines = Integer.getInteger("machines", 60);
+        int machines = 60;
         Random random = new Random(1);
         List<Seating.Host> hosts = new ArrayList<>(IntStream.range(0, machines)
                 .mapToObj(it -> new Seating.Host("n" + it, "east", 4000 * GB, 1400 * GB, 0, true))
