@@ -55,7 +55,7 @@ final class LogVerifier {
         CompletableFuture<Comparison> comparison = bench.read(piece.pace(), snapshot -> {
             ShardRecord shard = Workbench.requireFilled(snapshot.shard(piece.source()));
             return new Comparison(
-                    List.of(),
+                    Pages.differing(snapshot, piece.source(), piece.span(), piece.leaves()),
                     snapshot.vector(),
                     shard.lineage());
         });
