@@ -18,15 +18,17 @@ The weight of a verified byte is measured against a loaded one. A batch times it
 
 ## Figures
 
-`by-hand/progress-keeps-step`, on three shared cores, one run each. The promise is 0.2, and a factor of 1.5 from a quarter of the way on.
+`by-hand/progress-keeps-step`, on three shared cores, before and after verifying went by the log. The promise is 0.2, and a factor of 1.5 from a quarter of the way on.
 
 | what | took | the fraction was off by | the ETA, as a share of the truth |
 | --- | --- | --- | --- |
-| one prefix of 30 MB at 1.5 MB/s | 21.6 s | 0.04 | 0.96 to 1.34 |
-| 40 tables of 1.5 MB at 3 MB/s | 25.9 s | 0.13 | 0.88 to 1.41 |
-| 300 MB within 5% of the nodes, while verifying still read every row | 23.6 s | 0.18 | 0.95 to **2.97** |
+| one prefix of 30 MB at 1.5 MB/s | 21.6 s, 21.6 s | 0.04, 0.08 | 0.96 to 1.34, 0.73 to 1.25 |
+| 40 tables of 1.5 MB at 3 MB/s | 25.9 s, 26.3 s | 0.13, 0.12 | 0.88 to 1.41, 0.76 to 1.39 |
+| 300 MB within 5% of the nodes | 23.6 s, 26.4 s | 0.18, 0.11 | 0.95 to **2.97**, 1.25 to **2.25** |
 
-In the simulator, `ProgressTest` holds the promise under a rate, without one, through the death of every mover, and in the queue. It leaves out the last 10 s.
+**The last row misses the promise,** so the case is expected to fail. The likely cause, not measured: a chunk counts only once it has ended, and pieces of 16 MB in many lanes keep a large part of so small a table in flight. To count those in part is the next step.
+
+In the simulator, `ProgressTest` holds the promise under a rate, without one, through the death of every mover, and in the queue. It leaves out the last 10 s, and a queued move's ETA once that has begun, which was from 0.51 to 1.51 of the truth with one move at a time in each mover.
 
 ## What went wrong
 
@@ -34,3 +36,4 @@ In the simulator, `ProgressTest` holds the promise under a rate, without one, th
 - Timing chunks by the second's tick, and not by their ends, put the ETA 1.51 off.
 - A batch's last seconds are slower than its rate says: a mover that has finished keeps its part of the rate for three more seconds. The ETA was 5.8 s with 9 s left. That still binds.
 - A mover's first move without a greatest rate has to guess the weight of its verification.
+- With slices so small that a table of 6 MB was shared between two movers, the simulator put the fraction 0.21 ahead and the ETA at 0.43 of the truth. The cause was not found. In production a table is shared from about 2 GB on.

@@ -27,3 +27,7 @@ A batch's cancel is void if its own site has confirmed the promotion. That is to
 - A rebalance line is checked only for its pin, and for whether its table has moved since. Whether the ring is still uneven would take a whole plan.
 - A burst, such as an import, counts as a rate, and can have a table split or warmed.
 - Batches are never deleted, and each mover lists them all every ten seconds. Policies make more of them than people did.
+
+## On real processes
+
+`week-wide`, in its short form on three cores, one run: the four tables that should move did, once each, and none of 11,867 usual requests failed. Six disks went from between 1 and 57 MB to between 32 and 40, within 12% of even, in 42 s. The short form of `week`, which CI plays, took 157 s there.
