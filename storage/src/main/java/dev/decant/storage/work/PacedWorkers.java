@@ -43,6 +43,9 @@ public final class PacedWorkers implements Workers {
     /** A piece that takes longer may be waiting for a disk, and holds back no other. */
     private static final long LONGEST_PIECE_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** Storing a piece is mostly waiting, for the network and the disk. With fewer threads for that, nodes left half of their budgets unused. */
+    private static final int WAITING_THREADS = 6;
+
     private final String node;
     private final Executor loop;
     private final WorkBudget budget;
@@ -64,10 +67,11 @@ public final class PacedWorkers implements Workers {
         int threads = cores + 1;
         urgent = Pools.of("work-now", 2 * threads, MOST_QUEUED);
         foremost = Pools.of("work-ahead", threads, MOST_QUEUED);
-        ordinary = Pools.of("work-paced", threads, threads);
-        idle = Pools.of("work-idle", threads, threads);
+        int paced = threads + WAITING_THREADS;
+        ordinary = Pools.of("work-paced", paced, paced);
+        idle = Pools.of("work-idle", paced, paced);
         idleTurns = new IdleTurns(threadCpuNanos);
-        freeThreads = new Semaphore(threads, true);
+        freeThreads = new Semaphore(paced, true);
         for (WorkPriority priority : WorkPriority.values()) {
             lines.put(priority, new Line(priority));
         }
@@ -128,8 +132,7 @@ public final class PacedWorkers implements Workers {
             queued.incrementAndGet();
         }
 
-        /** What a piece costs is known only at its end. After a cheap one, dear ones would else begin on all cores at once.
-         * One more than the cores may run, as a piece spends much of its time on waiting for the disk. */
+        /** A piece that has no slices pays only at its end. After a cheap one, dear ones would else begin on all cores at once. */
         private synchronized void enter(double cores) {
             long deadline = System.nanoTime() + LONGEST_PIECE_NANOS;
             try {
@@ -169,7 +172,10 @@ public final class PacedWorkers implements Workers {
                 // The first moves bring much new code, and compiling it takes a quarter of a small node's CPU.
                 FullCompiler.giveWay();
             }
-            enter(canWait ? budget.cores() + 1 : Double.POSITIVE_INFINITY);
+            enter(
+                    canWait
+                            ? budget.cores() + (priority == WorkPriority.VERIFY ? WAITING_THREADS : 1)
+                            : Double.POSITIVE_INFINITY);
             pay();
             long paid = lastNanos;
             owedNanos.addAndGet(paid);
