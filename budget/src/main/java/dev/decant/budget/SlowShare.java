@@ -12,7 +12,7 @@ final class SlowShare {
     private static final double TAIL = 0.02;
 
     /** It may grow so much. Clients see less: their way to the server does not grow, and some of their requests fall in rests. */
-    private static final double TOLERATED_RATIO = 1.4;
+    private static final double TOLERATED_RATIO = 1.25;
 
     private static final double LEAST_TOLERATED = TAIL / 4;
 

@@ -43,7 +43,7 @@ public class WorkBudget {
     private static final double FEW_REQUESTS = 0.12;
 
     /** The same for a node that was sized for only a part of its machine. Its neighbours' work uses the same disk and caches. */
-    private static final double FEW_REQUESTS_IF_SHARED = 0.035;
+    private static final double FEW_REQUESTS_IF_SHARED = 0.015;
 
     /** Fewer rows than these in a sample mean that there are hardly any clients, and too few to steer by. */
     private static final int LEAST_REQUESTS = 25;
