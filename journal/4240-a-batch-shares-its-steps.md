@@ -18,7 +18,7 @@ These are counted in the simulator, for each move of a batch in one site, less t
 
 **Real processes made 45 calls a move,** before the verification by the log. The nodes' budgets end the fills one at a time, so little is shared until then. That is what the cohort is for: moves whose fills end within a second take the rest together. I had expected the catalog's ticks of 100 ms to keep them together, but at 30 moves a second a tick finds only three at each step.
 
-The batch itself made about as many loads of facts as the steps did, as it looked at every queued and moving table each second. It now looks at each of many small ones every third round, and real replicas then read facts 65 times a move, against 92 in an earlier run beside clients. A mover also plans from the facts that its last step read, except before the mirror and the promotion, where a cancel or a pause should be seen as late as possible. In the simulator that took its reads of facts from 52 to 40.
+The batch itself made about as many loads of facts as the steps did, as it looked at every queued and moving table each second. It now looks at each of many small ones every third round, and real replicas then read facts 65 times a move, against 92 in an earlier run beside clients. A mover also planned from the facts that its last step had read, except before the mirror and the promotion (37156b11). In the simulator that took its reads of facts from 52 to 40. **That is removed again.** A review showed that a rollback which was accepted during the promotion was then made void by the expiry, and that a paused move took one more step. Three stories now guard that. The figures below were taken with it.
 
 ## Why a bundle, and not a call for many shards
 

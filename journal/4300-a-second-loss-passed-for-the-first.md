@@ -5,7 +5,7 @@
 | seed | who was wrong | the cause | the story |
 | --- | --- | --- | --- |
 | 820000221 | the product | A feed whose unread log was lost answers 410, but meets no gap, and the erasure looked only for gaps | `an-erasure-beside-a-feed-whose-log-is-lost` |
-| 820001161, 820002712 | the simulator | A client read a new table in one site, and wrote in another that had never served it. The API allows "not ready" there. The check now allows just that answer, and only until the site has answered any client | `a-site-is-cut-off-before-it-hears-that-a-table-is-ready` |
+| 820001161, 820002712 | the simulator | A client read a new table in one site, and wrote in another that had never served it. The API allows "not ready" there. The check now allows that answer and `table-not-found`, and only until the site has answered any client | `a-site-is-cut-off-before-it-hears-that-a-table-is-ready` |
 | 820001987 | the simulator | Settling waited for a successor that had died before it had a folder, and the operator looked only at folders. The wait is right: nobody can tell that it has not copied a neighbour | none, as only the operator changed |
 | 820001222 | the product | See below | `a-paused-server-ends-its-reopening-after-another-loss` |
 

@@ -47,7 +47,7 @@ class MoveCostTest {
         moveAll();
 
         assertThat(allCalls() / TABLES).as("calls: %s", calls).isLessThanOrEqualTo(25);
-        assertThat(readsOfFacts / TABLES).as("reads of facts, two for a load").isLessThanOrEqualTo(44);
+        assertThat(readsOfFacts / TABLES).as("reads of facts, two for a load").isLessThanOrEqualTo(55);
         assertThat(catalogRows / TABLES).as("rows, three for a write").isLessThanOrEqualTo(150);
     }
 
