@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.mover.config.Limits;
+import dev.decant.operations.backup.BackupCommands;
 import dev.decant.operations.backup.BackupJob;
 import dev.decant.operations.backup.JobOutcome;
 import dev.decant.operations.backup.PointChoice;
@@ -384,6 +385,29 @@ class BackupsTest {
 
         world.backend().heal();
         expected.forEach((point, rows) -> expectRestores(choiceOf(point), rows));
+    }
+
+    @Test
+    void theBackupOfARetiredSiteGoesOnInAnotherAndEveryServerSaysSo() {
+        deploy();
+        world.runFor(Duration.ofSeconds(5));
+        world.backend().cutOff(0, true, true);
+        List<SimulatedProcess<ServerRole>> west = deployment.serversOf(1);
+        world.await(west.get(0).ask(role -> role.sites().retire(List.of("east"))));
+        await(() -> world.await(west.get(0)
+                .ask(role -> role.sites()
+                        .refresh()
+                        .thenApply(read -> !role.sites().remaining().contains("east")))));
+        SimulatedProcess<ServerRole> other = west.get(1);
+
+        BackupCommands.Shown shown =
+                world.await(other.ask(role -> role.backups().describe("b")));
+        assertThat(shown.site()).isEqualTo("west");
+
+        String id = world.await(other.ask(role -> role.backups().beginPoint("b")));
+        await(() -> world.await(other.ask(role -> role.backups().status(BackupJob.Kind.POINT, "b", id)))
+                        .state()
+                == JobOutcome.State.DONE);
     }
 
     @Test

@@ -117,8 +117,11 @@ public final class BackupCommands {
                 .thenApply(shown -> shown.get(0));
     }
 
+    /** A server polls the sites more seldom than a mover, and must not name a retired one whose backup another has taken over. */
     private CompletableFuture<List<Shown>> show(List<BackupSchedule> some) {
-        return board.times(ports.metadata()::read)
+        return settings.siteRegistry()
+                .refresh()
+                .thenCompose(known -> board.times(ports.metadata()::read))
                 .thenApply(times -> some.stream()
                         .map(it -> new Shown(
                                 it,
