@@ -13,6 +13,17 @@
 
 None of these was timed by itself on the rig. Together, and measured as in [4200](4200-files-travel-beside-the-loop.md), they took a row from 28.9; 26.6; 26.8; 25.2 µs to 21.9; 22.1; 22.0; 19.2.
 
+## All of 4200 to 4202 together
+
+On a quiet machine of 32 cores, in three alternating runs: one site, one table of 600,000 rows, no clients and no budget. Each run made eight moves between 16 and 256 shards, and the last four count. CPU is that of all processes, with the compilers. The second build has the other changes of its time too.
+
+| | c3ad84e4 | 2275a2dd |
+| --- | --- | --- |
+| µs a row | 36.3; 30.7; 30.9 | 19.6; 22.2; 20.1 |
+| The median s until `purged` | 4.3; 3.3; 3.6 | 2.4; 2.5; 2.9 |
+
+**The target of 14 µs is missed.** In two runs the last move took 4.0 and 4.1 s at the usual CPU, and nobody has looked for the cause. Four sites on five busy cores took 121 and 123 µs a row without the compilers, and 151 and 147 with them. That was the third and fourth move of 150,000 rows, without clients.
+
 ## By the kind of row
 
 The workers' µs, in three moves each. These two clusters did not take turns, and the machine was busy.
@@ -42,6 +53,6 @@ A profile of a million rows of 1 KB on that machine, before the last two changes
 | Ingests | 0.7 |
 | Loops and the mover | 1.9 |
 
-Decant's own code is under a tenth of that, and so are the crossings of JNI, so batching those would gain little. RocksDB's blocks hold the storage's id in their keys, and must therefore be taken apart and compressed again. Only keys without that id would end the first three lines.
+Decant's own code is under a tenth of that, and so are the crossings of JNI, so batching those would gain little. RocksDB's blocks hold the storage's id in their keys, and must therefore be taken apart and compressed again. Only keys without that id would end the first two lines.
 
 **Considered, and not built.** Direct writes would save about 2 µs, but leave the new copy cold for its clients. Comparing one checksum in place of the blocks' would save 0.5. The receivers still wait for the one that reads back, and a worker blocks for each fetch and each write. Where those take milliseconds, a node's few threads may bind before its budget does.
