@@ -30,6 +30,12 @@
         <include>CHANGELOG.md</include>
         <include>server/src/main/resources/pages/openapi.yaml</include>
         <include>client/typescript/sample.ts</include>
+        <include>client/python/pyproject.toml</include>
+        <include>client/python/src/**</include>
+        <include>client/node/package.json</include>
+        <include>client/node/package-lock.json</include>
+        <include>client/node/tsconfig.json</include>
+        <include>client/node/src/**</include>
         <include>docs/**</include>
         <include>deploy/**</include>
       </includes>

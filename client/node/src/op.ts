@@ -1,0 +1,49 @@
+// One read or write of a document.
+
+import { createHash } from "node:crypto";
+import { isRefusedAs } from "./errors.js";
+import { encode } from "./json.js";
+
+export interface Condition {
+  /** Only if the document has this version, or any for "*". */
+  ifMatch?: string;
+}
+
+export interface PutOptions extends Condition {
+  /** Only if there is no document. */
+  ifAbsent?: boolean;
+  /** The document is deleted after so long. */
+  ttlMs?: number;
+}
+
+export type Write =
+  | ({ op: "put"; doc: object } & PutOptions)
+  | ({ op: "patch"; doc: object } & Condition)
+  | ({ op: "delete" } & Condition);
+
+/** One step of a batch. With `tableId`, it is for that table and no later one of its name. */
+export type Op = ({ op: "get" } | Write) & { table: string; tableId?: string; key: string };
+
+/** An op whose document is text, so that all tries send the same, whatever the caller does to its object meanwhile. */
+export interface Sealed extends PutOptions {
+  op: Op["op"];
+  table: string;
+  tableId?: string;
+  key: string;
+  body?: string;
+}
+
+export function seal(op: Op): Sealed {
+  return { ...op, body: op.op === "put" || op.op === "patch" ? encode(op.doc) : undefined };
+}
+
+/** Binds a reservation to this write, so that the server refuses it for any other. */
+export function digestOf({ op, ifMatch, ifAbsent, ttlMs, body = "" }: Sealed): string {
+  const line = [op, ifMatch ?? "-", ifAbsent ? "*" : "-", ttlMs === undefined ? "-" : Math.ceil(ttlMs)].join(" ");
+  return createHash("sha256").update(`${line}\n${body}`).digest("hex");
+}
+
+/** A cluster takes no digests until its upgrade from release 0.6.0 has ended. */
+export function refusesDigests(error: unknown): boolean {
+  return isRefusedAs(error, "format-level-too-low");
+}
