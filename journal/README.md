@@ -1020,3 +1020,28 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [4161](4161-the-benchmarks-of-moves-count-in-turns.md) The benchmarks of moves count in turns.
 - [4162](4162-what-the-fixes-of-0-7-0-cost.md) What the fixes of 0.7.0 cost.
 - [4163](4163-the-checks-of-the-first-fixes-of-0-7-0.md) The checks of the first fixes of 0.7.0.
+- [4200](4200-files-travel-beside-the-loop.md) A fill's files travel beside the loop and the heap.
+- [4201](4201-a-fill-is-verified-by-the-verifiers-log.md) A fill is verified by its verifier's own log.
+- [4202](4202-a-fill-keeps-its-slow-replicas.md) A fill keeps its slow replicas, and what a row still costs.
+- [4220](4220-what-clients-feel-of-the-disk.md) What clients feel of the disk.
+- [4221](4221-servers-steer-the-budget-by-rests.md) Servers steer the budget, by rests.
+- [4222](4222-priorities-among-moves.md) A higher priority gets the budget first.
+- [4240](4240-a-batch-shares-its-steps.md) A batch shares its steps.
+- [4241](4241-servers-answer-handshakes-directly.md) Servers answer handshakes directly.
+- [4242](4242-a-mover-goes-on-from-notes.md) A mover goes on from notes.
+- [4260](4260-which-replicas-a-read-asks.md) Which replicas a read asks.
+- [4261](4261-what-a-moving-table-costs-its-clients.md) What a moving table costs its clients.
+- [4262](4262-a-request-is-still-flat.md) A request's profile is still flat.
+- [4280](4280-groups-go-by-the-size-of-the-disks.md) Groups go by the size of the disks.
+- [4281](4281-a-full-node-is-relieved-unasked.md) A full node is relieved unasked.
+- [4282](4282-costs-are-counted-at-three-sizes.md) Costs are counted at three sizes.
+- [4300](4300-a-second-loss-passed-for-the-first.md) A second loss of ballots passed for the first.
+- [4301](4301-two-rare-answers-end-and-two-stay.md) Two rare wrong answers end, and two stay.
+- [4320](4320-nodes-write-backups-to-a-bucket.md) Nodes write backups to a bucket.
+- [4321](4321-a-restore-is-ordinary-writes.md) A restore is ordinary writes.
+- [4322](4322-a-revert-goes-by-a-mark-and-rounds.md) A revert goes by a mark and rounds.
+- [4340](4340-progress-is-measured-not-assumed.md) Progress is measured, and not assumed.
+- [4341](4341-a-policy-is-a-timer.md) A policy is a timer, and its batches are its record.
+- [4360](4360-where-the-time-of-a-batch-goes.md) Where the time of a batch goes.
+- [4361](4361-where-the-time-goes-after-the-first-changes.md) Where the time goes after the first changes to moves.
+- [4390](4390-three-clients-play-one-set-of-cases.md) Three clients play one set of cases.
