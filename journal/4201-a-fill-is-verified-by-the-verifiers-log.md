@@ -22,7 +22,7 @@
 
 Giving the shard the lineage of the comparison, and leaving the rest to the carry, would spare the log's reading. But a lineage must account for every unlogged row, and later pieces have later baselines.
 
-**What it no longer detects.** Two of three receivers do not parse the rows. A RocksDB that takes an intact file, shows a row of it, and hides others, on that one replica, is found by the backstop and no longer by the move. So is damage between an ingest and the verification, which the scrubber and every read also look for. Both are faults of one replica. A change that the verifier stores without logging it would be missed, as it would be by every carry.
+**What it no longer detects.** Two of three receivers do not parse the rows, and the third parses the file before it is ingested. So no receiver reads the rows through its database: each only sees that one row of the span shows. A RocksDB that takes an intact file, shows a row of it, and hides others would go unnoticed. On one replica the backstop would find that. But a bug in ingesting would meet the same file on all three, and then nothing would, as a review pointed out. No such bug is known. The cure, which is not built, is for the reading receiver to sum the span after its ingest. Damage to one replica between an ingest and the verification is left to the scrubber and to reads. A change that the verifier stores without logging it would be missed, as it would be by every carry.
 
 ## Tests
 

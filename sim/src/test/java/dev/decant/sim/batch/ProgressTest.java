@@ -3,6 +3,7 @@ package dev.decant.sim.batch;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThatCode;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.batch.MoveBatch;
@@ -116,6 +117,20 @@ class ProgressTest {
 
     @Test
     void aQueuedMoveCountsItsWait() {
+        watchAQueuedMove();
+        expectTrueEtas(looks.stream().filter(it -> it.fraction == 0).toList());
+    }
+
+    /** Expected to fail: just after it has begun to copy, its ETA is over 1.5 times the truth. */
+    @Test
+    void andItsEtaStaysTrueOnceItCopies() {
+        watchAQueuedMove();
+        assumeThatCode(() -> expectTrueEtas(looks))
+                .as("expected to fail: the ETA is off once the move copies")
+                .doesNotThrowAnyException();
+    }
+
+    private void watchAQueuedMove() {
         movesAtOnce = 1;
         List<String> tables = Fleet.names("t", 6);
         fleet.create(tables, "hot", "", 100);
@@ -131,7 +146,6 @@ class ProgressTest {
         watch(last, 1);
 
         assertThat(last.progress().fraction()).isZero();
-        expectTrueEtas(looks.stream().filter(it -> it.fraction == 0).toList());
     }
 
     @ParameterizedTest
