@@ -7,7 +7,7 @@ const {note, chance, between, pick, shuffled, drawingApart, tally, check, checkL
 const {verb, freeze, restart} = require('../lib-storm'), {log} = require('../lib-returning-node');
 
 const MB = +(process.env.MB ?? 160), PARTS = Math.ceil(MB / 1.5), table = fresh('large'), path = `/v1/tables/${table}`, [east, west] = sites();
-const wanted = new Map(), busy = new Set(), rotten = [];
+const wanted = new Map(), busy = new Set(), rotten = [], withoutBallots = new Set();
 const keyOf = (part, i) => i % 4 ? `${part}-${i}/` : `one/${part}-${i}`;
 const stateOf = (version, doc) => `${version} ${crypto.createHash('md5').update(doc.text).digest('hex')} ${doc.n}`;
 const filesOf = (node, ending) => fs.readdirSync(node.dataDir, {recursive: true}).filter(name => name.endsWith(ending)).map(name => `${node.dataDir}/${name}`);
@@ -59,9 +59,17 @@ async function keepChanging(site, isOn) {
     const key = keyOf(pick(range(PARTS).filter(part => sites()[part % 2] === site)), Math.floor(between(0, 550)));
     if (busy.has(key)) continue;
     busy.add(key);
-    const found = await read(site, table, key), op = pick(['put', 'put', 'delete', ...found.status === 200 ? ['patch'] : []]);
+    const found = await read(site, table, key);
+    let op = pick(['put', 'put', 'delete', ...found.status === 200 ? ['patch'] : []]);
     check('an acknowledged write is read', (found.status === 200 ? stateOf(found.version, found.json) : undefined) === wanted.get(key), site, key, found.status, found.version, wanted.get(key));
-    const doc = {put: {text: noise(chance(0.02) ? 200000 : 2000)}, patch: {n: Math.floor(between(0, 1e9))}}[op], answer = await settle(site, {op, table, key, doc});
+    let doc = {put: {text: noise(chance(0.02) ? 200000 : 2000)}, patch: {n: Math.floor(between(0, 1e9))}}[op], answer = await settle(site, {op, table, key, doc});
+    // Two lost disks of a site's catalog end its patches' reservations, and nobody can tell whether an earlier try took effect. A put makes the state known again.
+    if (op === 'patch' && answer.json.code === 'reservation-expired' && withoutBallots.has(site)) {
+      const left = await read(site, table, key), states = [wanted.get(key), stateOf(left.version, {...found.json, ...doc})];
+      check('an expired patch is there whole, or not at all', left.status === 200 && states.includes(stateOf(left.version, left.json)), site, key, left.status, left.version);
+      [op, doc] = ['put', {text: noise(2000)}];
+      answer = await settle(site, {op, table, key, doc});
+    }
     check('a write is taken', answer.status === 200, key, answer);
     if (doc) wanted.set(key, stateOf(answer.version, op === 'put' ? doc : {...found.json, ...doc})); else wanted.delete(key);
     busy.delete(key);
@@ -109,10 +117,13 @@ async function moveThrough(fault, from, to) {
   say(fault, site, JSON.stringify(order), `at ${move.state}, ${move.progress.fraction}`);
   note({fault, site, move});
   const wasFilling = move.state === 'created';
+  // The catalog is on the ring `hot`.
+  if (fault === 'two-empty-targets' && to === 'hot') withoutBallots.add(site);
   await FAULTS[fault](sources, targets, of('mover', site)[0], ended);
   await ended();
   on = false;
   await Promise.all(clients);
+  withoutBallots.clear();
   await repair();
   await scanWithout(targets[2], fault);
   judge();
