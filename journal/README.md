@@ -1044,4 +1044,6 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [4341](4341-a-policy-is-a-timer.md) A policy is a timer, and its batches are its record.
 - [4360](4360-where-the-time-of-a-batch-goes.md) Where the time of a batch goes.
 - [4361](4361-where-the-time-goes-after-the-first-changes.md) Where the time goes after the first changes to moves.
+- [4362](4362-the-tests-and-seeds-after-the-first-changes.md) The tests and new seeds after the first changes to moves.
+- [4380](4380-the-promises-checked-on-the-faster-moves.md) The promises, checked on the faster moves.
 - [4390](4390-three-clients-play-one-set-of-cases.md) Three clients play one set of cases.
