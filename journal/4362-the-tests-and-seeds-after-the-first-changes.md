@@ -5,7 +5,7 @@ These ran on f0acf617. After it, only documents and one case in `by-hand/` chang
 | check | result |
 | --- | --- |
 | Every test, as CI runs them | 3,161 passed, none failed, 35 skipped or expected to fail, in 24 minutes |
-| Seeds 830000001 to 830002000, with about 17,900 moves | **3 failed.** None with a lost write or a wrong answer |
+| Seeds 830000001 to 830002000, with about 17,900 moves | **3 failed,** none with a lost write or a wrong answer. One more had not ended after 14 minutes of the whole run, and was stopped. The run does not say which seed that is, so it may hide a loop |
 
 The failing seeds are open. For none is it settled whether the product or the simulator is wrong, or whether c3ad84e4 has the same fault.
 
