@@ -11,11 +11,13 @@ public enum FormatLevel implements Coded {
     V3(3),
     /** What the first builds of 0.7.0, up to c3ad84e4, have added: homes, foretold rows and reservations' digests. */
     V4(4),
+    /** What builds up to adcda592 have added: files beside the loop, shared steps, backups and policies. */
+    V5(5),
     /** What 0.7.0 has added since. */
-    V5(5);
+    V6(6);
 
     public static final FormatLevel OLDEST = V3;
-    public static final FormatLevel LATEST = V5;
+    public static final FormatLevel LATEST = V6;
 
     private final int code;
 
