@@ -106,7 +106,20 @@ class SeedsTest {
                 .containsPattern("replay: ./decant lab sim --seeds \\d+ --without handshake --trace");
     }
 
+    @Test
+    void aSeedThatComputesTooLongIsNamedAndFails() {
+        StringWriter errors = new StringWriter();
+        int exit = new CommandLine(new SimCommand())
+                .setOut(new PrintWriter(new StringWriter()))
+                .setErr(new PrintWriter(errors))
+                .execute("--seeds", "1", "--wide", "18", "--minutes", "600", "--cpu-seconds", "1");
+        assertThat(exit).isOne();
+        assertThat(errors.toString())
+                .containsPattern("seed 1: it had not ended after \\d+ s of CPU, at [0-9.]+ s of simulated time")
+                .contains("dev.decant.", "replay: ");
+    }
+
     static Summary run(Seeds seeds) throws Exception {
-        return new Campaign(SafeguardRemover.all(), seeds, MOST_FAILURES).run(CORES, progress -> {});
+        return new Campaign(SafeguardRemover.all(), seeds, MOST_FAILURES, Campaign.MOST_CPU).run(CORES, progress -> {});
     }
 }

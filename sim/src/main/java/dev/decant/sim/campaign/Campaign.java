@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -17,12 +18,16 @@ import java.util.stream.Stream;
 
 /** Runs a range of seeds, in order, on several threads. Runs share nothing. */
 public final class Campaign {
+    /** A seed takes about 7 s of CPU. */
+    public static final Duration MOST_CPU = Duration.ofMinutes(5);
+
     private static final Duration PROGRESS_EVERY = Duration.ofSeconds(10);
 
     private final Simulator simulator;
 
     private final Seeds seeds;
     private final int mostFailures;
+    private final Duration mostCpu;
     private final long startedAt = System.nanoTime();
     private final Map<String, Long> paths = new TreeMap<>();
     private final List<Summary.Failure> failures = new ArrayList<>();
@@ -34,9 +39,9 @@ public final class Campaign {
     private long simulatedSeconds;
     private long fingerprint;
 
-    /** It starts no more runs once so many have failed. */
-    public Campaign(Simulator simulator, Seeds seeds, int mostFailures) {
-
+    /** It starts no more runs once so many have failed. A run that takes more CPU than that has failed. */
+    public Campaign(Simulator simulator, Seeds seeds, int mostFailures, Duration mostCpu) {
+        this.mostCpu = mostCpu;
         this.simulator = simulator;
         this.seeds = seeds;
         this.mostFailures = mostFailures;
@@ -60,7 +65,11 @@ public final class Campaign {
 
     private void work() {
         for (OptionalLong seed = next(); seed.isPresent(); seed = next()) {
-            add(simulator.run(seed.getAsLong(), null));
+            try {
+                add(BoundedRun.play(simulator, seed.getAsLong(), mostCpu));
+            } catch (InterruptedException | ExecutionException failure) {
+                throw new CompletionException(failure);
+            }
         }
     }
 

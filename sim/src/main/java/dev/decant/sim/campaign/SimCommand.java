@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -60,6 +62,12 @@ public final class SimCommand implements Callable<Integer> {
     @Option(names = "--failures", description = "Stop after this many failed runs. Default: ${DEFAULT-VALUE}.")
     private int mostFailures = 1;
 
+    @Option(
+            names = "--cpu-seconds",
+            paramLabel = "N",
+            description = "Fail a run that computes for longer. Default: 300, and no limit for a wide run.")
+    private @Nullable Integer cpuSeconds;
+
     /**
      * Shows how a seed came to its end. Off, since it is long. Turn it on for a seed that fails. Not measured; journal
      * 0070.
@@ -100,7 +108,7 @@ public final class SimCommand implements Callable<Integer> {
         if (reader != null) {
             return simulator.run(range.first(), reader).failure() == null ? 0 : 1;
         }
-        Summary summary = new Campaign(simulator, range, mostFailures).run(threads, this::showProgress);
+        Summary summary = new Campaign(simulator, range, mostFailures, mostCpu()).run(threads, this::showProgress);
         if (json) {
             out().println(new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(summary));
         } else {
@@ -108,6 +116,13 @@ public final class SimCommand implements Callable<Integer> {
             out().println(totals(summary));
         }
         return judge(simulator, summary);
+    }
+
+    private Duration mostCpu() {
+        if (cpuSeconds != null) {
+            return Duration.ofSeconds(cpuSeconds);
+        }
+        return wide == null ? Campaign.MOST_CPU : ChronoUnit.FOREVER.getDuration();
     }
 
     private void showProgress(Summary soFar) {
@@ -118,7 +133,10 @@ public final class SimCommand implements Callable<Integer> {
     private int judge(Simulator simulator, Summary summary) {
         if (!summary.failures().isEmpty()) {
             long seed = summary.failures().get(0).seed();
-            printEndOfTrace(simulator, seed);
+            // Playing such a run again would not end either.
+            if (!summary.failures().get(0).message().startsWith(BoundedRun.NEVER_ENDED)) {
+                printEndOfTrace(simulator, seed);
+            }
             summary.failures().forEach(failure -> err().println("seed " + failure.seed() + ": " + failure.message()));
             String rule = without == null ? "" : " --without " + without;
             err().println("replay: ./decant lab sim --seeds " + seed + rule + " --trace");
