@@ -15,18 +15,18 @@
 ## Why it is right
 
 1. The builder's scan makes digests of all rows, and a count and a hash of those that go unlogged. Neither passes through the code that packs them.
-2. The verifier compares the digests with its own rows at once. It remembers its own vector, the leaves that differed, and the keys that the builder left out.
-3. Each receiver is told to read the files' rows against that count and hash before it ingests them, until one has. The others check each block's checksum, read the file back from the disk against what they received, and see that the ingest shows. Rows that a receiver merges by itself, it reads back itself.
+2. The builder reads its finished files against that count and hash. Each receiver checks each block's checksum, reads the file back from the disk against what it received, and sees that the ingest shows. One also reads the span from its database, in a snapshot taken with the ingest, against the count and hash. Rows that a receiver merges by itself, it reads back itself.
+3. Only then does the verifier hear of the piece, and compare the digests with its own rows. It remembers its own vector, the leaves that differed, and the keys that the builder left out.
 4. So a receiver has what the verifier had then, but for what that remembers. Later it mends those, and the keys that the verifier has logged beyond *its own* vector.
 5. A receiver refuses that unless its present run has stored those very pieces, and no other load has touched their spans. A verifier whose run or lineage has changed does not offer it. Digests follow.
 
 Giving the shard the lineage of the comparison, and leaving the rest to the carry, would spare the log's reading. But a lineage must account for every unlogged row, and later pieces have later baselines.
 
-**What it no longer detects.** Two of three receivers do not parse the rows, and the third parses the file before it is ingested. So no receiver reads the rows through its database: each only sees that one row of the span shows. A RocksDB that takes an intact file, shows a row of it, and hides others would go unnoticed. On one replica the backstop would find that. But a bug in ingesting would meet the same file on all three, and then nothing would, as a review pointed out. No such bug is known. The cure, which is not built, is for the reading receiver to sum the span after its ingest. Damage to one replica between an ingest and the verification is left to the scrubber and to reads. A change that the verifier stores without logging it would be missed, as it would be by every carry.
+**What it no longer detects.** Two of three receivers only see that one row of the span shows. A RocksDB that hides or alters rows of an intact file on just such a replica is left to the backstop. One that does so on all three is found ([4400](4400-a-fill-is-read-back-through-the-database.md)): in this design's first form no receiver read through its database, as a review pointed out. Damage to one replica between an ingest and the verification is left to the scrubber and to reads. A change that the verifier stores without logging it would be missed, as it would be by every carry.
 
 ## Tests
 
-`VerifiedFillsTest` has a builder drop a row, alter a document or a key, or lose a file. It flips a bit, loses an ingest, restarts a receiver, and gives each source in turn a silently stale disk. It then reads every replica's own disk. With the reading back and the look after an ingest removed, seven of its cases failed. Two stories break a promise without the rules 2 and 5. The seeds now drop rows and flip bits by chance.
+`VerifiedFillsTest` has a builder drop a row, alter a document or a key, or lose a file. It flips a bit, loses an ingest, restarts a receiver, and gives each source in turn a silently stale disk. It then reads every replica's own disk. With the reading back and the look after an ingest removed, seven of its cases failed. Two stories break a promise without the rules 3 and 5. The seeds now drop rows and flip bits by chance.
 
 ## The gain by itself
 

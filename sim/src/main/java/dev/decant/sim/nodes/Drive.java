@@ -100,7 +100,6 @@ public final class Drive {
 
     private long slowNanos;
     private final Set<FileMishap> mishaps = EnumSet.noneOf(FileMishap.class);
-    int filesReadBack;
 
     public Drive(Backend backend, String name, Watcher watcher) {
         this.backend = backend;

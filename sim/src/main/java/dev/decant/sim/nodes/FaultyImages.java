@@ -5,7 +5,6 @@ import dev.decant.store.port.FileImages;
 import dev.decant.store.port.Image;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** A disk's images, whose builders have the {@linkplain FileMishap mishaps} that its drive is given. */
@@ -33,8 +32,8 @@ record FaultyImages(FileImages sound, Drive drive) implements FileImages {
             }
 
             @Override
-            public Image finish() {
-                return drive.has(FileMishap.FILE_LOST) ? Image.NONE : file.finish();
+            public Image finish(BiConsumer<ByteBuffer, ByteBuffer> reader) {
+                return drive.has(FileMishap.FILE_LOST) ? Image.NONE : file.finish(reader);
             }
 
             @Override
@@ -45,15 +44,13 @@ record FaultyImages(FileImages sound, Drive drive) implements FileImages {
     }
 
     @Override
-    public Disk.StagedFile stage(
-            Image image, byte[] from, byte[] to, Optional<BiConsumer<ByteBuffer, ByteBuffer>> reader) {
-        drive.filesReadBack += reader.isPresent() ? 1 : 0;
+    public Disk.StagedFile stage(Image image, byte[] from, byte[] to) {
         if (drive.has(FileMishap.BIT_FLIPPED)) {
             byte[] bytes = image.parts((int) image.bytes()).get(0);
             bytes[drive.backend.random().nextInt(bytes.length)] ^= 4;
-            return sound.stage(Image.of(List.of(bytes)), from, to, reader);
+            return sound.stage(Image.of(List.of(bytes)), from, to);
         }
-        return sound.stage(image, from, to, reader);
+        return sound.stage(image, from, to);
     }
 
     @Override

@@ -10,7 +10,11 @@ public enum FileMishap {
     /** On its way to one receiver, or on that one's disk. */
     BIT_FLIPPED,
     /** A receiver's disk says that it has ingested it, and has not. */
-    INGEST_LOST;
+    INGEST_LOST,
+    /** The file is sound, and its receiver's database shows all of it but one row. */
+    INGEST_HIDES_ROW,
+    INGEST_ALTERS_DOCUMENT,
+    INGEST_ALTERS_KEY;
 
     /** Those that also happen by chance, in runs whose calls fail. */
     boolean isUsual() {

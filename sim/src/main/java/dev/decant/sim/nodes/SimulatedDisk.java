@@ -159,7 +159,27 @@ final class SimulatedDisk implements Disk {
         expectAscending(all);
         DiskBatch batch = new DiskBatch();
         all.forEach(entry -> batch.put(Column.ROWS, entry.key(), entry.value()));
+        // A receiver that sees none of a file notices that in any case, so it is the second entry that suffers.
+        all.stream().skip(1).findFirst().ifPresent(it -> spoil(it, batch));
         return write(batch);
+    }
+
+    private void spoil(Entry ingested, DiskBatch batch) {
+        if (drive.has(FileMishap.INGEST_HIDES_ROW) || drive.has(FileMishap.INGEST_ALTERS_KEY)) {
+            batch.delete(Column.ROWS, ingested.key());
+        }
+        if (drive.has(FileMishap.INGEST_ALTERS_KEY)) {
+            batch.put(Column.ROWS, withLastBitFlipped(ingested.key()), ingested.value());
+        }
+        if (drive.has(FileMishap.INGEST_ALTERS_DOCUMENT)) {
+            batch.put(Column.ROWS, ingested.key(), withLastBitFlipped(ingested.value()));
+        }
+    }
+
+    private static byte[] withLastBitFlipped(byte[] bytes) {
+        byte[] altered = bytes.clone();
+        altered[altered.length - 1] ^= 1;
+        return altered;
     }
 
     @Override

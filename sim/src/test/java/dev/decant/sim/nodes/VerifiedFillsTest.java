@@ -101,7 +101,9 @@ class VerifiedFillsTest {
 
         assertThat(hasSentDigests()).isFalse();
         assertThat(sent(TransferCalls.Mend.class)).isEmpty();
-        assertThat(drivesOf("cold").filter(it -> it.filesReadBack > 0)).hasSize(1);
+        assertThat(sent(TransferCalls.Load.class)
+                        .filter(it -> it.proof().orElseThrow().isReadBack()))
+                .hasSize((int) sent(TransferCalls.Compare.class).count());
     }
 
     @Test
@@ -120,7 +122,7 @@ class VerifiedFillsTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = "INGEST_(HIDES|ALTERS).*")
     void aFileThatIsNotWhatWasReadIsNeverPromoted(FileMishap mishap) {
         boolean isOfReceivers = mishap == FileMishap.BIT_FLIPPED || mishap == FileMishap.INGEST_LOST;
         List<Drive> drives = drivesOf(isOfReceivers ? "cold" : "hot").toList();
@@ -134,6 +136,37 @@ class VerifiedFillsTest {
 
         drives.forEach(it -> it.suffer(mishap, false));
         expectWholeOnEachDisk(move);
+    }
+
+    @Test
+    void aRowThatAllThreeIngestsHideIsBroughtAgain() {
+        drivesOf("cold").forEach(it -> it.suffer(FileMishap.INGEST_HIDES_ROW, true));
+
+        expectWholeOnEachDisk(store.move("t", "cold", 1));
+    }
+
+    /** Nothing takes a damaged row out of a copy, so the move waits until it is cancelled. */
+    @ParameterizedTest
+    @EnumSource(names = {"INGEST_ALTERS_DOCUMENT", "INGEST_ALTERS_KEY"})
+    void aRowThatAllThreeIngestsAlterIsNeverPromoted(FileMishap mishap) {
+        drivesOf("cold").forEach(it -> it.suffer(mishap, true));
+        MoveStatus move = store.move("t", "cold", 1);
+        store.world().runFor(ofSeconds(60));
+
+        MoveStatus stuck = store.ask(role -> role.moves().status(move.table(), move.id()));
+        assertThat(stuck.step()).isEqualTo(Step.CREATED);
+        assertThat(String.valueOf(stuck.waitingFor())).containsAnyOf("does not show the rows", "has a damaged row");
+    }
+
+    /** Only the receiver that reads back can notice, and its answer comes after the others have taken the piece. */
+    @Test
+    void aPieceThatNoReceiverHasReadBackIsVerifiedByDigests() {
+        drivesOf("cold").forEach(it -> it.suffer(FileMishap.INGEST_HIDES_ROW, true));
+        trap = it -> it.call().body() instanceof TransferCalls.Load load
+                && load.proof().filter(TransferCalls.Proof::isReadBack).isPresent();
+
+        expectWholeOnEachDisk(store.move("t", "cold", 1));
+        assertThat(sent(TransferCalls.Compare.class)).isEmpty();
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.decant.storage.disk;
 
+import dev.decant.budget.Slices;
 import dev.decant.os.MemoryFile;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.Disk;
@@ -17,7 +18,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -50,8 +50,7 @@ record RocksImages(Database database, Staging staging) implements FileImages {
 
     /** One that was damaged in its builder's memory would else damage all three replicas at once. */
     @Override
-    public Disk.StagedFile stage(
-            Image image, byte[] from, byte[] to, Optional<BiConsumer<ByteBuffer, ByteBuffer>> reader) {
+    public Disk.StagedFile stage(Image image, byte[] from, byte[] to) {
         return staging.stage(image, file -> {
             if (!refusing(() -> hasNoSequenceNumber(file))) {
                 throw new Unavailable("a file of a copy is damaged");
@@ -59,9 +58,6 @@ record RocksImages(Database database, Staging staging) implements FileImages {
             refusing(() -> read(file, entries -> {
                 if (!isWithin(entries, from, to)) {
                     throw new Unavailable("a file has other keys than it should");
-                }
-                if (reader.isPresent()) {
-                    showAll(entries, reader.get());
                 }
                 return true;
             }));
@@ -81,6 +77,7 @@ record RocksImages(Database database, Staging staging) implements FileImages {
             throws RocksDBException {
         EntryBuffers buffers = EntryBuffers.ofThisThread();
         for (entries.seekToFirst(); entries.isValid(); entries.next()) {
+            Slices.pause();
             reader.accept(
                     buffers.fitsKey(entries.key(buffers.key().clear()))
                             ? buffers.key()
@@ -209,9 +206,13 @@ record RocksImages(Database database, Staging staging) implements FileImages {
         }
 
         @Override
-        public Image finish() {
+        public Image finish(BiConsumer<ByteBuffer, ByteBuffer> reader) {
             return refusing(() -> {
                 out.finish();
+                read(file.path(), entries -> {
+                    showAll(entries, reader);
+                    return true;
+                });
                 long bytes = Files.size(file.path());
                 return new Built(FileChannel.open(file.path()), bytes);
             });

@@ -2,7 +2,6 @@ package dev.decant.store.port;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**
@@ -15,8 +14,17 @@ public interface FileImages {
         /** The keys ascend. It may move the buffers' positions, and keeps neither. */
         void add(ByteBuffer key, ByteBuffer value);
 
-        /** After at least one entry. The caller closes the image, which outlasts the builder. */
-        Image finish();
+        /**
+         * After at least one entry. The caller closes the image, which outlasts the builder.
+         *
+         * @param reader is shown every entry of the finished file, as by {@link DiskSnapshot#scanInPlace}. It may refuse the file with
+         *     {@code Unavailable}
+         */
+        Image finish(BiConsumer<ByteBuffer, ByteBuffer> reader);
+
+        default Image finish() {
+            return finish((key, value) -> {});
+        }
 
         @Override
         void close();
@@ -26,15 +34,7 @@ public interface FileImages {
     Builder builder(boolean cold);
 
     /** Like {@link Disk#stage}. It refuses an image with a key below {@code from}, or not below {@code to}. */
-    default Disk.StagedFile stage(Image image, byte[] from, byte[] to) {
-        return stage(image, from, to, Optional.empty());
-    }
-
-    /**
-     * @param reader is shown every entry of the staged file, as by {@link DiskSnapshot#scanInPlace}. It may refuse the file with
-     *     {@code Unavailable}
-     */
-    Disk.StagedFile stage(Image image, byte[] from, byte[] to, Optional<BiConsumer<ByteBuffer, ByteBuffer>> reader);
+    Disk.StagedFile stage(Image image, byte[] from, byte[] to);
 
     List<Disk.Entry> entriesOf(Image image);
 

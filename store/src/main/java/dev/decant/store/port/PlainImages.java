@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 
@@ -28,7 +27,8 @@ record PlainImages(Disk disk) implements FileImages {
             }
 
             @Override
-            public Image finish() {
+            public Image finish(BiConsumer<ByteBuffer, ByteBuffer> reader) {
+                entries.forEach(it -> reader.accept(ByteBuffer.wrap(it.key), ByteBuffer.wrap(it.value)));
                 byte[] listing = Tagged.encode(new Listing(entries));
                 return Image.of(List.of(
                         listing,
@@ -43,16 +43,13 @@ record PlainImages(Disk disk) implements FileImages {
     }
 
     @Override
-    public Disk.StagedFile stage(
-            Image image, byte[] from, byte[] to, Optional<BiConsumer<ByteBuffer, ByteBuffer>> reader) {
+    public Disk.StagedFile stage(Image image, byte[] from, byte[] to) {
         List<Disk.Entry> entries = entriesOf(image);
         if (entries.stream()
                 .anyMatch(it ->
                         Arrays.compareUnsigned(it.key(), from) < 0 || Arrays.compareUnsigned(it.key(), to) >= 0)) {
             throw new Unavailable("a file has other keys than it should");
         }
-        reader.ifPresent(it ->
-                entries.forEach(entry -> it.accept(ByteBuffer.wrap(entry.key()), ByteBuffer.wrap(entry.value()))));
         return disk.stage(entries);
     }
 

@@ -91,11 +91,6 @@ public interface StoreLimits {
         return 1 << 17;
     }
 
-    /** How long the first receiver may have a piece to itself, before the next reads it back too. */
-    default Duration readersTurn() {
-        return Duration.ofSeconds(2);
-    }
-
     /** In one page of a replica's inventory. */
     default int inventoryShards() {
         return 4096;

@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -86,9 +85,8 @@ final class GuardedDisk {
             }
 
             @Override
-            public Disk.StagedFile stage(
-                    Image image, byte[] from, byte[] to, Optional<BiConsumer<ByteBuffer, ByteBuffer>> reader) {
-                return blocking(() -> images.stage(image, from, to, reader));
+            public Disk.StagedFile stage(Image image, byte[] from, byte[] to) {
+                return blocking(() -> images.stage(image, from, to));
             }
 
             @Override

@@ -53,10 +53,10 @@ final class Loader {
         return Async.call(load).whenComplete((loaded, failure) -> share.close());
     }
 
-    CompletableFuture<List<Row>> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace) {
+    CompletableFuture<List<Row>> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace, Runnable onIngested) {
         return withRoom(parcel.heapBytes(), pace, () -> {
                     fills.hasLoaded(shard);
-                    return new ParcelLoad(core, workers, watching, shard, parcel, pace).run();
+                    return new ParcelLoad(core, workers, watching, shard, parcel, pace).run(onIngested);
                 })
                 .thenCompose(left -> (left.isEmpty() ? Async.done() : load(List.of(new Piece(shard, left)), pace))
                         .thenApply(merged -> left));

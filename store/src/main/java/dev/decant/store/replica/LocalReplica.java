@@ -108,7 +108,7 @@ public interface LocalReplica {
     CompletableFuture<Void> load(List<Piece> pieces, Optional<WorkPriority> pace);
 
     /** The same for rows that are files already. Gives them if it has had to take the files apart, and else none. */
-    CompletableFuture<List<Row>> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace);
+    CompletableFuture<List<Row>> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace, Runnable onIngested);
 
     FillsUnderWay fillsUnderWay();
 

@@ -13,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param span all of the rows lie in it
  * @param images one for each of {@link Layout#spans}, without bytes if there is no such entry
  * @param sum of the rows that its builder was given
- * @param isReadBack whether its taker is to read every row, and to refuse it unless those give that sum
+ * @param isReadBack whether its taker is to read every row from its database after the ingest, and to fail unless those give that sum
  */
 public record Parcel(KeySpan span, List<Image> images, RowSum sum, boolean isReadBack) {
     private static final int ROWS = 0;
@@ -49,21 +48,12 @@ public record Parcel(KeySpan span, List<Image> images, RowSum sum, boolean isRea
     List<Disk.StagedFile> stage(Shard shard, FileImages disk) {
         List<Layout.Span> bounds = Layout.spans(shard, span);
         List<Disk.StagedFile> files = new ArrayList<>();
-        ReadBack read = new ReadBack();
-        List<BiConsumer<ByteBuffer, ByteBuffer>> readers =
-                isReadBack ? List.of(read::takeRow, read::takeCell) : List.of();
         try {
             for (int i = 0; i < images.size(); i++) {
                 if (images.get(i).bytes() > 0) {
                     files.add(disk.stage(
-                            images.get(i),
-                            bounds.get(i).from(),
-                            bounds.get(i).to(),
-                            readers.stream().skip(i).findFirst()));
+                            images.get(i), bounds.get(i).from(), bounds.get(i).to()));
                 }
-            }
-            if (isReadBack) {
-                read.require(sum);
             }
             return files;
         } catch (Unavailable refusal) {
@@ -76,12 +66,6 @@ public record Parcel(KeySpan span, List<Image> images, RowSum sum, boolean isRea
     List<Row> unpack(FileImages disk) {
         List<Disk.Entry> all = disk.entriesOf(images.get(ROWS));
         List<Disk.Entry> apart = images.get(CELLS).bytes() == 0 ? List.of() : disk.entriesOf(images.get(CELLS));
-        if (isReadBack) {
-            ReadBack read = new ReadBack();
-            all.forEach(it -> read.takeRow(ByteBuffer.wrap(it.key()), ByteBuffer.wrap(it.value())));
-            apart.forEach(it -> read.takeCell(ByteBuffer.wrap(it.key()), ByteBuffer.wrap(it.value())));
-            read.require(sum);
-        }
         Iterator<Disk.Entry> cells = apart.iterator();
         List<Row> rows = new ArrayList<>();
         for (Disk.Entry entry : all) {
@@ -132,12 +116,17 @@ public record Parcel(KeySpan span, List<Image> images, RowSum sum, boolean isRea
             file.add(ByteBuffer.wrap(entry.key()), ByteBuffer.wrap(entry.value()));
         }
 
-        /** The caller closes it. */
+        /**
+         * The caller closes it. It is refused unless its files have the rows that were given, since nothing could take a wrong row out of
+         * a receiver again.
+         */
         public Parcel finish(KeySpan span) {
             List<Image> images = new ArrayList<>();
             try {
-                images.add(rows.finish());
-                images.add(cells == null ? Image.NONE : cells.finish());
+                ReadBack read = new ReadBack();
+                images.add(rows.finish(read::takeRow));
+                images.add(cells == null ? Image.NONE : cells.finish(read::takeCell));
+                read.require(given.sum());
                 List<Disk.Entry> deadlines = beside.deadlines();
                 images.add(deadlines.isEmpty() ? Image.NONE : imageOf(deadlines));
                 return new Parcel(span, images, given.sum(), false);

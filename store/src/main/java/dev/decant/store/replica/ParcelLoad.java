@@ -6,8 +6,10 @@ import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.Disk;
+import dev.decant.store.port.DiskSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +41,7 @@ final class ParcelLoad {
     }
 
     /** Gives the rows that are left to be merged: none, or else all. */
-    CompletableFuture<List<Row>> run() {
+    CompletableFuture<List<Row>> run(Runnable onIngested) {
         KeySpan span = parcel.span();
         if (span.isEmpty()
                 || !span.within(shard.range()).equals(span)
@@ -49,11 +51,12 @@ final class ParcelLoad {
         return core.queue()
                 .submit(commit -> commit.know(shard))
                 .thenCompose(known -> rivals.watchDuring(() -> rivals.look(this::isVacant)
-                        .thenCompose(
-                                isVacant -> isVacant ? stageAndIngest() : CompletableFuture.completedFuture(false))))
-                .thenCompose(isIngested -> {
-                    if (isIngested) {
-                        return rivals.look(this::isVacant).thenApply(this::requireShown);
+                        .thenCompose(isVacant ->
+                                isVacant ? stageAndIngest() : CompletableFuture.completedFuture(Optional.empty()))))
+                .thenCompose(ingested -> {
+                    if (ingested.isPresent()) {
+                        onIngested.run();
+                        return requireShown(ingested.get());
                     }
                     if (isSealed()) {
                         return CompletableFuture.completedFuture(List.of());
@@ -64,11 +67,31 @@ final class ParcelLoad {
     }
 
     /** Nobody may read these rows again before clients do. */
-    private List<Row> requireShown(boolean isStillVacant) {
-        if (isStillVacant && !isSealed()) {
-            throw new Unavailable("its disk does not show a file of a copy that it has taken");
-        }
-        return List.of();
+    private CompletableFuture<List<Row>> requireShown(DiskSnapshot afterIngest) {
+        RowView disk = new RowView(afterIngest, Unavailable::new);
+        return Async.call(() -> parcel.isReadBack()
+                        ? workers.at(pace, () -> hasTheParcelsRows(disk))
+                        : workers.at(Optional.empty(), () -> !isVacant(disk)))
+                .whenComplete((isShown, failure) -> afterIngest.close())
+                .thenApply(isShown -> {
+                    if (!isShown) {
+                        throw new Unavailable("its disk does not show a file of a copy that it has taken");
+                    }
+                    return List.of();
+                });
+    }
+
+    private boolean hasTheParcelsRows(RowView disk) {
+        RowSum.Counter shown = new RowSum.Counter();
+        boolean[] areIntact = {true};
+        disk.glance(shard, parcel.span(), row -> {
+            areIntact[0] = row.isIntact();
+            if (areIntact[0]) {
+                shown.add(row);
+            }
+            return areIntact[0];
+        });
+        return areIntact[0] && shown.sum().equals(parcel.sum());
     }
 
     private boolean isVacant(RowView disk) {
@@ -77,22 +100,27 @@ final class ParcelLoad {
         return first.isEmpty();
     }
 
-    private CompletableFuture<Boolean> stageAndIngest() {
+    private CompletableFuture<Optional<DiskSnapshot>> stageAndIngest() {
         return workers.at(pace, () -> parcel.stage(shard, core.disk().images()))
                 .thenCompose(files -> core.queue()
                         .betweenSyncs(() -> ingest(files))
-                        .whenComplete((isIngested, failure) -> {
-                            if (failure == null ? !isIngested : core.isOpen()) {
+                        .whenComplete((ingested, failure) -> {
+                            if (failure == null ? ingested.isEmpty() : core.isOpen()) {
                                 files.forEach(Disk.StagedFile::discard);
                             }
                         }));
     }
 
-    private CompletableFuture<Boolean> ingest(List<Disk.StagedFile> files) {
+    /**
+     * Gives the disk as the ingest has left it, if there was one. No other write has had a turn since the span was found vacant and
+     * unspoiled, so it must show just the parcel's rows there, whatever clients and other loads write later.
+     */
+    private CompletableFuture<Optional<DiskSnapshot>> ingest(List<Disk.StagedFile> files) {
         Layout.Span rows = Layout.spans(shard, parcel.span()).get(0);
         return isSealed() || rivals.spoil(rows)
-                ? CompletableFuture.completedFuture(false)
-                : rivals.ingest(files).thenApply(ingested -> true);
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : rivals.ingest(files)
+                        .thenApply(ingested -> Optional.of(core.disk().snapshot()));
     }
 
     private boolean isSealed() {

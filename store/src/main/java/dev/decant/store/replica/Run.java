@@ -281,8 +281,9 @@ final class Run implements LocalReplica {
     }
 
     @Override
-    public CompletableFuture<List<Row>> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace) {
-        return Async.call(() -> loader.load(shard, parcel, pace));
+    public CompletableFuture<List<Row>> load(
+            Shard shard, Parcel parcel, Optional<WorkPriority> pace, Runnable onIngested) {
+        return Async.call(() -> loader.load(shard, parcel, pace, onIngested));
     }
 
     @Override

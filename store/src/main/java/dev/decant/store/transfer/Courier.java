@@ -10,11 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
  * Brings one piece to one receiver after another, while they keep up. An ingest stops a replica's writes, and clients then have the
- * other two. Each is told to read the piece back, until one has.
+ * other two. The first is told to read the piece back after its ingest, and a later one only if that has failed by then.
  */
 final class Courier {
     private static final int MOST_NEAR_PARTS_AT_ONCE = 4;
@@ -28,11 +29,14 @@ final class Courier {
     private final List<byte[]> parts;
     private final BooleanSupplier wanted;
     private final List<CompletableFuture<TransferCalls.Outcome>> trips = new ArrayList<>();
-    private TransferCalls.Load load;
+    private final TransferCalls.Load load;
+    private final Supplier<CompletableFuture<Void>> onReadBack;
+    private boolean hasReader;
     private CompletableFuture<Void> lastTurn = Async.done();
 
     private final class Turn {
         final CompletableFuture<Void> over = new CompletableFuture<>();
+        boolean readsBack = true;
 
         /** The sender's own rests do not count against a receiver. */
         Duration rested = Duration.ZERO;
@@ -49,12 +53,15 @@ final class Courier {
         }
     }
 
+    /** @param onReadBack is part of the trip to the receiver that has read the piece back */
     Courier(
             Workbench bench,
             Deliveries deliveries,
             TransferCalls.Load load,
             List<byte[]> parts,
+            Supplier<CompletableFuture<Void>> onReadBack,
             BooleanSupplier wanted) {
+        this.onReadBack = onReadBack;
         this.bench = bench;
         this.loop = bench.ports().loop();
         this.deliveries = deliveries;
@@ -79,23 +86,24 @@ final class Courier {
         if (load.ahead().isEmpty()) {
             return ship(holder, turn);
         }
-        boolean isFirstReader = trips.isEmpty()
-                && load.proof().filter(TransferCalls.Proof::isReadBack).isPresent();
         CompletableFuture<Void> before = lastTurn;
         lastTurn = turn.over;
         return before.thenCompose(begun -> {
-                    turn.endAfter(
-                            isFirstReader
-                                    ? bench.limits().readersTurn()
-                                    : bench.limits().receiversTurn());
+                    turn.readsBack = !hasReader;
+                    hasReader = true;
+                    turn.endAfter(bench.limits().receiversTurn());
                     long began = loop.nanos();
                     return ship(holder, turn).thenApply(taken -> {
                         deliveries.hasTaken(holder, loop.nanos() - began);
-                        load = taken.equals(TransferCalls.Outcome.READ_BACK) ? load.onceReadBack() : load;
                         return taken;
                     });
                 })
-                .whenComplete((taken, failure) -> turn.over.complete(null));
+                .whenComplete((taken, failure) -> {
+                    hasReader &= !turn.readsBack || TransferCalls.Outcome.READ_BACK.equals(taken);
+                    turn.over.complete(null);
+                })
+                .thenCompose(taken -> (taken.equals(TransferCalls.Outcome.READ_BACK) ? onReadBack.get() : Async.done())
+                        .thenApply(told -> taken));
     }
 
     private CompletableFuture<TransferCalls.Outcome> ship(Holder to, Turn turn) {
@@ -106,7 +114,7 @@ final class Courier {
 
     private CompletableFuture<TransferCalls.Outcome> sendNear(Holder to, List<Integer> all, Turn turn) {
         return Async.forEach(all, nearPartsAtOnce(), index -> restAndSend(to, index, turn))
-                .thenCompose(sent -> beginLoad(to));
+                .thenCompose(sent -> beginLoad(to, turn));
     }
 
     /** The load goes through the window too, as it has all the rows of a small piece. */
@@ -130,11 +138,11 @@ final class Courier {
                                                 refusal.completeExceptionally(failure);
                                             }
                                         })))
-                .thenCompose(sent -> window.pass(piece, to, loadBytes, () -> beginLoad(to)));
+                .thenCompose(sent -> window.pass(piece, to, loadBytes, () -> beginLoad(to, turn)));
     }
 
-    private CompletableFuture<TransferCalls.Outcome> beginLoad(Holder to) {
-        return bench.errands().begin(to, TransferCalls.LOAD, load);
+    private CompletableFuture<TransferCalls.Outcome> beginLoad(Holder to, Turn turn) {
+        return bench.errands().begin(to, TransferCalls.LOAD, turn.readsBack ? load : load.withoutReadingBack());
     }
 
     private CompletableFuture<Void> restAndSend(Holder to, int index, Turn turn) {

@@ -28,7 +28,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Verifies a fill without having its receivers read it again. The replica that will verify compares each piece's digests with its own
- * rows as soon as another has built it. A receiver that has {@linkplain StoredPieces proven} that piece therefore has the rows that
+ * rows as soon as another has built it and a receiver has read it back. A receiver that has {@linkplain StoredPieces proven} that piece therefore has the rows that
  * this replica had then, but for the keys that the builder left out and the leaves that differed. So those are mended later, with the
  * keys that this replica has logged since. No replica's log stands in for another's. Journal 4201.
  */

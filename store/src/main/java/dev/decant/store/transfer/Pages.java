@@ -131,7 +131,7 @@ final class Pages {
                 .formatted(key.text(), shard.storage()));
     }
 
-    /** The ranges of those leaves for which this snapshot's intact rows give another digest. */
+    /** The ranges of those leaves for which this snapshot's rows give another digest, or in which one is damaged. */
     static List<HashRange> differing(ReplicaSnapshot snapshot, Shard shard, KeySpan span, List<Leaf> leaves) {
         long[] digests = new long[leaves.size()];
         int[] at = {0};
@@ -139,9 +139,7 @@ final class Pages {
             while (row.hash() >= leaves.get(at[0]).end()) {
                 at[0]++;
             }
-            if (row.isIntact()) {
-                digests[at[0]] = row.digest(digests[at[0]]);
-            }
+            digests[at[0]] = row.isIntact() ? row.digest(digests[at[0]]) : digests[at[0]] + 1;
         });
         return HashRange.union(IntStream.range(0, digests.length)
                 .filter(i -> digests[i] != leaves.get(i).digest())

@@ -36,7 +36,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -123,22 +126,30 @@ final class PieceReceiver {
         long piece = load.proof().map(Proof::piece).orElse(StoredPieces.UNPROVEN);
         StoredPieces others = pieces.computeIfAbsent(load.shard(), first -> new StoredPieces());
         others.begin(load.proof().map(it -> new KeySpan(it.from(), it.to())).orElse(KeySpan.of(load.range())), piece);
+        CompletableFuture<Boolean> areFilesIngested = storeUnlogged(load, shipment, pace);
         CompletableFuture<Void> stored = CompletableFuture.allOf(
-                        storeUnlogged(load, shipment, pace),
-                        named.thenCompose(done -> write(load.shard(), load.logged())))
+                        areFilesIngested, named.thenCompose(done -> write(load.shard(), load.logged())))
                 .thenRun(() -> {
                     others.hasStored(piece);
-                    throughput.add(bytes);
+                    // Files count at their ingest, since their reading back may wait behind many other pieces.
+                    throughput.add(bytes
+                            - shipment.parcels().stream()
+                                    .mapToLong(Parcel::bytes)
+                                    .sum());
                     run.fillsUnderWay().hasStored(load.shard(), wholeHashesOf(load));
                 });
         verified.put(
                 load.shard(),
                 verified.getOrDefault(load.shard(), new Verified()).afterLoad(load.range(), stored));
-        // A sealed shard drops its files unread.
+        // A sealed shard drops its files unread, and rows that were merged one by one say nothing of others' ingests.
         return run.fillsUnderWay()
                 .during(load.shard(), stored)
-                .thenApply(done ->
-                        isReadBack && !run.shard(load.shard()).state().isSealed() ? Outcome.READ_BACK : Outcome.DONE);
+                .thenCompose(done -> areFilesIngested)
+                .thenApply(asFiles -> isReadBack
+                                && asFiles
+                                && !run.shard(load.shard()).state().isSealed()
+                        ? Outcome.READ_BACK
+                        : Outcome.DONE);
     }
 
     /** A piece may end within a hash, and only its proof says where. */
@@ -151,7 +162,9 @@ final class PieceReceiver {
                 .orElse(new HashRange(from, from));
     }
 
-    private CompletableFuture<Void> storeUnlogged(Load load, Shipment shipment, Optional<WorkPriority> pace) {
+    /** Tells whether all parcels were taken as they are. */
+    private CompletableFuture<Boolean> storeUnlogged(Load load, Shipment shipment, Optional<WorkPriority> pace) {
+        boolean[] asFiles = {true};
         Shard shard = load.shard();
         Optional<Proof> proof = load.proof().filter(it -> it.piece() != StoredPieces.UNPROVEN);
         Function<List<Row>, CompletableFuture<Void>> check =
@@ -159,14 +172,19 @@ final class PieceReceiver {
         return Async.forEach(
                         shipment.parcels(),
                         1,
-                        parcel -> run.load(shard, parcel, pace).thenCompose(check))
+                        parcel -> run.load(shard, parcel, pace, () -> throughput.add(parcel.bytes()))
+                                .thenCompose(merged -> {
+                                    asFiles[0] &= merged.isEmpty();
+                                    return check.apply(merged);
+                                }))
                 // Only then, since a file of loose rows may span a parcel.
                 .thenCompose(ingested -> FileImages.bytesOf(shipment.pages()) == 0
                         ? CompletableFuture.completedFuture(looseRowsOf(shipment, proof))
                         : bench.work(Optional.empty(), () -> looseRowsOf(shipment, proof)))
                 .thenCompose(rows -> rows.isEmpty()
                         ? Async.done()
-                        : run.load(List.of(new Piece(shard, rows)), pace).thenCompose(merged -> check.apply(rows)));
+                        : run.load(List.of(new Piece(shard, rows)), pace).thenCompose(merged -> check.apply(rows)))
+                .thenApply(stored -> asFiles[0]);
     }
 
     /** With the parcels, they must be all that the builder's scan has passed. */
@@ -290,11 +308,14 @@ final class PieceReceiver {
     private CompletableFuture<Key> mendStart(Verify verify, KeySpan rest, Suspects suspects, ScanAllowance allowance) {
         Shard shard = verify.shard();
         Map<Key, Row> own = new LinkedHashMap<>();
+        NavigableSet<Key> damaged = new TreeSet<>();
         return bench.read(allowance.pace(paceOf(verify)), snapshot -> {
                     Key end =
                             suspects.scan(snapshot, shard, rest, bench.limits().pageBytes(), row -> {
                                 if (row.isIntact()) {
                                     own.put(row.key(), row);
+                                } else {
+                                    damaged.add(row.key());
                                 }
                             });
                     Suspects asked = suspects.within(rest.before(end));
@@ -320,10 +341,22 @@ final class PieceReceiver {
                     allowance.spend(Math.max(Row.bytesOf(mending.rows()), Row.bytesOf(List.copyOf(own.values()))));
                     List<Row> rows = new ArrayList<>();
                     mending.rows().forEach(row -> rows.add(Pages.requireIntact(shard, row)));
+                    rows.forEach(row -> damaged.remove(row.key()));
+                    requireNoStray(verify, damaged.headSet(mending.end()));
                     mending.surplus().forEach(key -> rows.add(requireNonNull(own.get(key))));
                     requireRoom(rows.stream().mapToLong(Pages::weightOf).sum());
                     return write(shard, rows).thenApply(written -> mending.end());
                 });
+    }
+
+    /** An ingest that alters a key leaves a damaged row which nothing replaces, and every scan of the new copy would fail at it. */
+    private void requireNoStray(Verify verify, Set<Key> unmended) {
+        Shard shard = verify.shard();
+        if (!unmended.isEmpty()
+                && !verify.source().shard().equals(shard)
+                && run.shard(shard).state() != ShardState.FILLED) {
+            throw new Unavailable("its copy has a damaged row that the source does not have");
+        }
     }
 
     /** A late load may have left unlogged rows, for which no lineage would account. So it logs them first. */

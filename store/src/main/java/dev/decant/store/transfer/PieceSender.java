@@ -180,21 +180,13 @@ final class PieceSender {
     }
 
     private CompletableFuture<Void> deliver(Send send, Piece piece, long id, BooleanSupplier wanted) {
-        // If this call is lost, the piece is verified by digests.
-        piece.comparison()
-                .ifPresent(it -> Async.detach(Async.bestEffort(bench.quorums()
-                        .peers()
-                        .call(
-                                send.verifier().orElseThrow(),
-                                TransferCalls.COMPARE_PIECE,
-                                it,
-                                bench.limits().callTimeout()))));
         Shipment.Sent sent = piece.cut()
                 .orElseGet(() -> piece.shipment()
                         .onShelf(id, shelf, bench.run().self().node().address()));
         boolean isSmall = piece.shipment().isSmall();
         Load load = isSmall ? piece.request() : piece.request().after(sent.manifest());
-        Courier courier = new Courier(bench, deliveries, load, isSmall ? List.of() : sent.parts(), wanted);
+        Courier courier = new Courier(
+                bench, deliveries, load, isSmall ? List.of() : sent.parts(), () -> tellVerifier(send, piece), wanted);
         CompletableFuture<Void> delivered = deliveries.deliver(inOrderOfTurns(send, id), courier::bringTo);
         Async.whenEnded(
                 courier.allEnded(),
@@ -204,7 +196,25 @@ final class PieceSender {
         return delivered;
     }
 
-    /** The first reads the piece back while the others wait. So that is the quickest, but not the builder, whose fault it might share. */
+    /**
+     * Only once a receiver has read the piece back from its database. A piece that its verifier never hears of is verified by digests,
+     * for which all receivers read it. So a verifier that is slow to answer is not waited for.
+     */
+    private CompletableFuture<Void> tellVerifier(Send send, Piece piece) {
+        return piece.comparison()
+                .map(it -> Async.bestEffort(bench.quorums()
+                                .peers()
+                                .call(
+                                        send.verifier().orElseThrow(),
+                                        TransferCalls.COMPARE_PIECE,
+                                        it,
+                                        bench.limits().callTimeout()))
+                        .acceptEither(
+                                Async.sleep(bench.ports().loop(), bench.limits().retryAfter()), either -> {}))
+                .orElseGet(Async::done);
+    }
+
+    /** The first reads the piece back. So that is the quickest, but not the builder, whose fault it might share. */
     private TransferCalls.Receivers inOrderOfTurns(Send send, long id) {
         TransferCalls.Receivers to = send.to();
         List<Holder> holders = new ArrayList<>(to.holders());

@@ -112,7 +112,7 @@ public final class TransferCalls {
             @Tag(90) Optional<Key> cut) {
         public static final Outcome DONE = new Outcome(0, 0, 0, 0);
 
-        /** Of a {@link Load} whose receiver has read all of its files' rows back. */
+        /** Of a {@link Load} whose receiver has ingested all of its files, and then read their rows from its database. */
         static final Outcome READ_BACK = new Outcome(0, 0, 1, 0);
 
         /** Of a {@link Verify} by {@link Changes}, whose receiver needs leaves instead. */
@@ -235,8 +235,8 @@ public final class TransferCalls {
                     shard, run, unlogged, logged, pace, range, origin, Optional.of(manifest), provenance, proof);
         }
 
-        /** Once a receiver has read its files back. The others' checksums show that they have the same. */
-        Load onceReadBack() {
+        /** For the receivers that leave the reading back to another. Their checksums show that they have the same files. */
+        Load withoutReadingBack() {
             return new Load(
                     shard,
                     run,

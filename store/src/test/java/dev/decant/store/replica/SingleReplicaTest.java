@@ -178,7 +178,8 @@ class SingleReplicaTest {
     @Test
     void aParcelDoesNotLandAfterASeal() {
         node.disk.hold = new CompletableFuture<>();
-        CompletableFuture<?> loaded = node.run().load(SHARD, parcelOf(node.run(), group.rows("k", 8, 5)), PACED);
+        CompletableFuture<?> loaded =
+                node.run().load(SHARD, parcelOf(node.run(), group.rows("k", 8, 5)), PACED, () -> {});
         loop.await(node.run().seal(SHARD).thenCompose(done -> node.run().purge(SHARD)));
         node.disk.hold.complete(null);
         loop.await(loaded);
@@ -239,8 +240,8 @@ class SingleReplicaTest {
                     .containsExactlyElementsOf(expected.images().stream()
                             .map(it -> it.parts(1 << 20).get(0))
                             .toList());
-            assertThat(new Parcel(built.span(), built.images(), expected.sum(), true).unpack(images))
-                    .containsExactlyInAnyOrderElementsOf(rows);
+            assertThat(built.sum()).isEqualTo(expected.sum());
+            assertThat(built.unpack(images)).containsExactlyInAnyOrderElementsOf(rows);
         }
     }
 
@@ -298,7 +299,8 @@ class SingleReplicaTest {
                             racing.node(0).disk.process, racing.loop.moment().multipliedBy(8))
                     .thenCompose(due -> isLoad
                             ? asParcel
-                                    ? run.load(SHARD, parcelOf(run, rows), pace).thenAccept(merged -> {})
+                                    ? run.load(SHARD, parcelOf(run, rows), pace, () -> {})
+                                            .thenAccept(merged -> {})
                                     : run.load(List.of(new Piece(SHARD, rows)), pace)
                             : run.write(SHARD, rows, true))
                     .thenRun(() -> stored.addAll(rows)));
