@@ -22,6 +22,7 @@ import dev.decant.wire.process.JsonLogs;
 import dev.decant.wire.process.LoggingEventListener;
 import dev.decant.wire.process.Meters;
 import dev.decant.wire.process.NettyLoop;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -98,7 +99,14 @@ final class StorageProcess {
                         new HeapLimits(Runtime.getRuntime().maxMemory())))
                 .join();
         report = onLoop(node::report).join();
-        calls = new WireListener(loop, config.credentials(), node).serving(files);
+        Counter served = Counter.builder("decant.storage.calls")
+                .description("Calls that it has taken, of which a bundle is one")
+                .register(meters);
+        calls = new WireListener(loop, config.credentials(), request -> {
+                    served.increment();
+                    return node.serve(request);
+                })
+                .serving(files);
         status = new StatusPort(
                 () -> onLoop(this::waitingFor),
                 meters::scrape,

@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
         description = "Measure Decant on a local cluster of its own.",
         subcommands = {
             MoveBench.class,
+            SmallMovesBench.class,
             SplitBench.class,
             PointsBench.class,
             IdleBench.class,

@@ -60,6 +60,10 @@ final class Testbed implements AutoCloseable {
         return load;
     }
 
+    Traffic traffic() {
+        return traffic;
+    }
+
     UsageMeter meter() {
         return meter;
     }
