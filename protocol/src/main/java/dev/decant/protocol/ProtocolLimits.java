@@ -37,6 +37,21 @@ public interface ProtocolLimits {
         return 200_000;
     }
 
+    /** A server that has loaded so many tables one by one, since its start or a flush, reads the views of all in bulk. */
+    default int missesWhenCold() {
+        return 128;
+    }
+
+    /** It does so again after at least so many more, as when a batch has made its views stale. */
+    default int missesWhenWarm() {
+        return 4096;
+    }
+
+    /** The calls that this takes. */
+    default int viewSlices() {
+        return 256;
+    }
+
     /** Only a table that a request has used within this time is loaded again unasked. Else each server would load each table of a batch. */
     default Duration reloadIfUsedWithin() {
         return Duration.ofMinutes(1);

@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
             RoundsBench.class,
             YcsbBench.class,
             SizeBench.class,
+            ColdBench.class,
             NodeBench.class
         })
 public final class Bench {}

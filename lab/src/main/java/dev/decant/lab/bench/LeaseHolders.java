@@ -37,26 +37,26 @@ final class LeaseHolders implements AutoCloseable {
     void growTo(int servers) {
         while (holders + cluster.processes(ClusterProcess.Role.SERVER).size() < servers) {
             SiteStore site = sites.get(holders % sites.size());
-            ServerRole role = newRole(site, "holder-" + holders++);
+            ServerRole role = newRole(cluster, site, "holder-" + holders++, Limits.STANDARD);
             site.loop().after(Duration.ofMillis(ThreadLocalRandom.current().nextInt(1000)), role::start);
         }
         Testbed.sleep(Duration.ofSeconds(2));
     }
 
-    private ServerRole newRole(SiteStore site, String name) {
+    static ServerRole newRole(LocalCluster cluster, SiteStore site, String name, Limits limits) {
         UdpWakeupChannel wakeup = new UdpWakeupChannel(site.loop(), InetAddress.getLoopbackAddress());
 
         Ports ports = StorePorts.of(site.store(), wakeup);
-        PlacementRegistry placements = new PlacementRegistry(ports, Limits.STANDARD);
+        PlacementRegistry placements = new PlacementRegistry(ports, limits);
         Duration lease = Durations.parse(cluster.file().lease());
         return new ServerRole(
                 ports,
                 new Settings(
-                        new SiteRegistry(ports, Limits.STANDARD, site.site(), cluster.sites()),
+                        new SiteRegistry(ports, limits, site.site(), cluster.sites()),
                         name,
                         lease,
                         placements,
-                        Limits.STANDARD),
+                        limits),
                 site.store());
     }
 

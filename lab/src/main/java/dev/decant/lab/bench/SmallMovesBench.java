@@ -57,7 +57,7 @@ final class SmallMovesBench implements Callable<Integer> {
         List<Table> all = new ArrayList<>(Workload.still(BUSY_TABLES, BUSY_DOCS));
         all.addAll(moving);
         IntStream.range(0, tables).forEach(n -> all.add(new Table("empty-" + n, "hot", 1, 0)));
-        try (Testbed bed = new Testbed(setup, all, report)) {
+        try (Testbed bed = new Testbed(setup, setup.shape().frugal(false), all, report)) {
             report.timed("creating %,d tables".formatted(all.size()), bed.load()::createTables);
             Preload.run(bed.cluster(), bed.load());
             bed.quiesce();

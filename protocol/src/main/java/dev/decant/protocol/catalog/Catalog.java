@@ -1,5 +1,6 @@
 package dev.decant.protocol.catalog;
 
+import java.util.Optional;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.MetadataPartition;
@@ -16,6 +17,8 @@ import java.util.function.IntSupplier;
 
 /** Each table's facts, as one partition of the metadata store. */
 public final class Catalog {
+    private static final String FACTS = partitionOf("").name();
+
     private final Ports ports;
     private final ProtocolLimits limits;
     private final ConcurrencyLimiter calls;
@@ -50,6 +53,14 @@ public final class Catalog {
 
     public static MetadataPartition partitionOf(String table) {
         return MetadataPartition.inGroup("facts", table);
+    }
+
+    /** The table whose facts a partition of that name holds. */
+    public static Optional<String> tableOf(String partition) {
+        // Notifications lie beside the facts, under a name that no table has.
+        return partition.startsWith(FACTS) && !partition.startsWith("!", FACTS.length())
+                ? Optional.of(partition.substring(FACTS.length()))
+                : Optional.empty();
     }
 
     /**
@@ -95,26 +106,35 @@ public final class Catalog {
 
     private CompletableFuture<TableFacts> read(String table, MetadataReads.Pages pages) {
         return MetadataReads.all(pages, limits.partitionPageLines()).thenApply(rows -> {
-            List<Fact> facts = new ArrayList<>(rows.size());
-            for (int i = 0; i < rows.size(); i++) {
-                MetadataRow row = rows.get(i);
-                if (i + 1 < rows.size() && Fact.implies(rows.get(i + 1), row)) {
-                    continue;
-                }
-                try {
-                    facts.add(Fact.of(row));
-                } catch (Unavailable unreadable) {
-                    onUnreadable.accept(table);
-                    ports.events().record(Event.FACT_UNREADABLE, table, row.key() + ": " + unreadable.getMessage());
-                    throw new Unavailable(
-                            "table " + table + " is not served, because of its fact " + row.key() + ": "
-                                    + unreadable.getMessage(),
-                            unreadable);
-                }
-            }
-            TableFacts loaded = TableFacts.of(table, facts);
+            TableFacts loaded = factsOf(table, rows, why -> {
+                onUnreadable.accept(table);
+                ports.events().record(Event.FACT_UNREADABLE, table, why);
+            });
             onLoad.accept(loaded);
             return loaded;
         });
+    }
+
+    /** From all rows of the table's partition, in order. Fails with {@link Unavailable} if one cannot be read. */
+    public static TableFacts factsOf(String table, List<MetadataRow> rows) {
+        return factsOf(table, rows, why -> {});
+    }
+
+    private static TableFacts factsOf(String table, List<MetadataRow> rows, Consumer<String> onFailure) {
+        List<Fact> facts = new ArrayList<>(rows.size());
+        for (int i = 0; i < rows.size(); i++) {
+            MetadataRow row = rows.get(i);
+            if (i + 1 < rows.size() && Fact.implies(rows.get(i + 1), row)) {
+                continue;
+            }
+            try {
+                facts.add(Fact.of(row));
+            } catch (Unavailable unreadable) {
+                String why = row.key() + ": " + unreadable.getMessage();
+                onFailure.accept(why);
+                throw new Unavailable("table " + table + " is not served, because of its fact " + why, unreadable);
+            }
+        }
+        return TableFacts.of(table, facts);
     }
 }

@@ -1,5 +1,8 @@
 package dev.decant.protocol.lease;
 
+import java.util.Optional;
+import dev.decant.protocol.catalog.CompactView;
+import java.util.function.BooleanSupplier;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Catalog;
@@ -60,7 +63,15 @@ public final class ViewCache {
 
     private final BusyKeys busyKeys;
 
+    private final BulkViews bulk;
+
     public ViewCache(Ports ports, String site, Catalog catalog, ProtocolLimits limits) {
+        this(ports, site, catalog, limits, () -> true);
+    }
+
+    /** @param mayLoadInBulk false while the catalog's listeners have to see the facts of every table that is served */
+    public ViewCache(Ports ports, String site, Catalog catalog, ProtocolLimits limits, BooleanSupplier mayLoadInBulk) {
+        this.bulk = new BulkViews(ports, limits, entries::containsKey, mayLoadInBulk);
         this.site = site;
         this.loop = ports.loop();
         this.catalog = catalog;
@@ -92,7 +103,7 @@ public final class ViewCache {
     }
 
     public int size() {
-        return entries.size();
+        return entries.size() + bulk.size();
     }
 
     /** Shows each table that a request could use without a load. It does not count as a use. */
@@ -102,10 +113,12 @@ public final class ViewCache {
                 visitor.accept(table, entry.view.join());
             }
         });
+        bulk.forEach(visitor);
     }
 
     /** Having shown a client newer facts, the server must not go on serving by older ones. */
     public void noticed(TableFacts facts) {
+        bulk.drop(facts.table());
         Entry entry = entries.get(facts.table());
         if (entry != null) {
             // A load under way is judged when it ends, or a client that polls a table's status could starve its
@@ -165,6 +178,7 @@ public final class ViewCache {
             markStale(table);
             return;
         }
+        bulk.drop(table);
         forget(table, successor.of);
         successor.next.usedAt = successor.of.usedAt;
         entries.put(table, successor.next);
@@ -172,6 +186,7 @@ public final class ViewCache {
 
     /** The table is loaded again later, so that a batch of moves never holds up a lease. */
     public void markStale(String table) {
+        bulk.drop(table);
         Entry entry = entries.get(table);
         if (announcedAt.remove(table) != null
                 || (entry != null
@@ -192,7 +207,7 @@ public final class ViewCache {
     }
 
     void markAllStale(String why) {
-        if (!entries.isEmpty()) {
+        if (bulk.markAllStale() || !entries.isEmpty()) {
             events.record(Event.CACHE_FLUSHED, "", why);
         }
         entries.values().forEach(entry -> entry.stale = true);
@@ -201,6 +216,7 @@ public final class ViewCache {
 
     /** A table that is seldom used would otherwise cost its next request a load, on every server and after every move. */
     private CompletableFuture<?> reloadSome() {
+        bulk.beginIfDue();
         long before = loop.nanos() - limits.reloadAfter().toNanos();
         List<String> due = announcedAt.entrySet().stream()
                 .takeWhile(announced -> announced.getValue() - before <= 0)
@@ -220,6 +236,11 @@ public final class ViewCache {
         }
         Entry entry = new Entry();
         entries.put(table, entry);
+        Optional<TableView> known = bulk.take(table);
+        if (known.isPresent()) {
+            entry.view.complete(known.get());
+            return entry;
+        }
         return begin(table, entry);
     }
 
@@ -243,6 +264,8 @@ public final class ViewCache {
         TableView view = facts.viewIn(site);
         if (!view.live().equals(facts.view().live())) {
             loop.after(limits.reloadAfter(), () -> forget(facts.table(), entry));
+        } else if (CompactView.isAtRest(facts, view, site)) {
+            bulk.countMiss();
         }
         return view;
     }

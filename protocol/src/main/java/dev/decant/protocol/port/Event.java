@@ -14,6 +14,7 @@ public enum Event {
     LEASE_LAPSED,
     CACHE_FLUSHED,
     LOAD_OVERTAKEN,
+    VIEWS_LOADED,
     REQUEST_REPEATED,
     READ_REPAIRED,
 

@@ -1,5 +1,6 @@
 package dev.decant.protocol.port;
 
+import java.util.Map;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,14 @@ public interface MetadataStore {
     /** How much time this process's monotonic clock has missed so far, by the clocks of the replicas that have answered any call. */
     default long missedNanos() {
         return 0;
+    }
+
+    /**
+     * By table, the {@linkplain dev.decant.protocol.catalog.CompactView compact views} in this site of one slice of all tables. Each is
+     * what a {@link #read} of that table's facts could have led to. It may leave out any table.
+     */
+    default CompletableFuture<Map<String, byte[]>> readViews(int slice, int of) {
+        return CompletableFuture.completedFuture(Map.of());
     }
 
     /** The calls that this makes may share requests, at the price of a turn of the loop. */

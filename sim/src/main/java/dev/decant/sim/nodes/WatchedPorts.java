@@ -1,5 +1,6 @@
 package dev.decant.sim.nodes;
 
+import java.util.Map;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.MetadataPartition;
@@ -63,6 +64,11 @@ record WatchedPorts(SimulatedStore store, Machine machine, SimulatedNetwork.Endp
     @Override
     public CompletableFuture<List<MetadataRow>> poll(MetadataPartition partition, String from, int limit) {
         return play(Verb.READ, partition.name(), () -> real.metadata().poll(partition, from, limit));
+    }
+
+    @Override
+    public CompletableFuture<Map<String, byte[]>> readViews(int slice, int of) {
+        return play(Verb.READ, "views", () -> real.metadata().readViews(slice, of));
     }
 
     @Override

@@ -72,6 +72,22 @@ record SmallLimits(
         return roundRest.equals(ofSeconds(10)) ? 1 : Limits.super.leastServersToTell();
     }
 
+    /** In two runs of three, servers load their views in bulk at once, and again after each miss. */
+    @Override
+    public int missesWhenCold() {
+        return heartbeat.equals(ofSeconds(1)) ? 0 : Limits.super.missesWhenCold();
+    }
+
+    @Override
+    public int missesWhenWarm() {
+        return 1;
+    }
+
+    @Override
+    public int viewSlices() {
+        return 2;
+    }
+
     @Override
     public Duration shortRound() {
         return ofMillis(100);

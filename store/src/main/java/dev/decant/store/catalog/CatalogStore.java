@@ -1,5 +1,8 @@
 package dev.decant.store.catalog;
 
+import dev.decant.protocol.Safeguard;
+import java.util.stream.Collectors;
+import java.util.LinkedHashMap;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -49,6 +52,7 @@ final class CatalogStore implements MetadataStore {
     private final CharterSource charters;
     private final StoreLimits limits;
     private final String site;
+    private final String release;
     private final Map<Long, Polls> polls = new TreeMap<>();
     /** The term in which each seat of this site's own catalog last answered. A replica forgets nothing within a term. */
     private final Map<Integer, Term> siteTerms = new TreeMap<>();
@@ -63,7 +67,8 @@ final class CatalogStore implements MetadataStore {
             CompletableFuture<List<Answer<Lines.Page>>> answers,
             Function<List<Row>, CompletableFuture<?>> give) {}
 
-    CatalogStore(ProtocolLoop loop, Quorums quorums, QuorumRows rows, CharterSource charters, StoreLimits limits) {
+    CatalogStore(ProtocolLoop loop, Quorums quorums, QuorumRows rows, CharterSource charters, StoreLimits limits, String release) {
+        this.release = release;
         this.loop = loop;
         this.quorums = quorums;
         this.calls = new SharedCalls(loop, quorums, rows, limits);
@@ -140,6 +145,29 @@ final class CatalogStore implements MetadataStore {
             return pollsOf(group)
                     .poll(charter.catalog(group), partition.name(), from, limit, () -> read(partition, from, limit));
         });
+    }
+
+    /** A view that the replicas do not agree on is left out. A read of that table's facts then gives them what they lack. */
+    @Override
+    public CompletableFuture<Map<String, byte[]>> readViews(int slice, int of) {
+        Lines.ReadViews request = new Lines.ReadViews(slice, of, release);
+        return quorums.askFew(Group.CATALOG, slice, Lines.READ_VIEWS, request, request)
+                .thenApply(quorum -> {
+                    Map<String, byte[]> agreed = new LinkedHashMap<>();
+                    List<Map<String, Lines.View>> others = quorum.stream()
+                            .skip(Safeguard.BULK_VIEWS_AGREE.holds() ? 1 : quorum.size())
+                            .map(it -> it.body().views().stream()
+                                    .collect(Collectors.toMap(Lines.View::table, view -> view)))
+                            .toList();
+                    for (Lines.View view : quorum.get(0).body().views()) {
+                        if (others.stream()
+                                .map(it -> it.get(view.table()))
+                                .allMatch(it -> it != null && it.isSameAs(view))) {
+                            agreed.put(view.table(), view.compact());
+                        }
+                    }
+                    return agreed;
+                });
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.decant.store.catalog;
 
+import java.util.Arrays;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
@@ -28,6 +29,10 @@ public final class Lines {
     /** Answers once one of the partitions has changed, or its patience has run out. */
     static final Call<Watch, Changed> WATCH =
             new Call<>(41, "watch-lines", Call.Callee.VOTER, Network.Lane.STREAM, Watch.class, Changed.class);
+
+    /** From format level 6. Only the shared catalog answers it. */
+    static final Call<ReadViews, Views> READ_VIEWS =
+            new Call<>(42, "read-views", Call.Callee.VOTER, Network.Lane.CLIENT, ReadViews.class, Views.class);
 
     static final long FOR_EVER = Long.MAX_VALUE;
 
@@ -73,6 +78,22 @@ public final class Lines {
     record Changed(
             @Tag(1) long run, @Tag(2) long count, @Tag(3) List<Long> hashes) {}
 
+    /** One of so many equal ranges of hashes. The release is the caller's. */
+    record ReadViews(@Tag(1) int slice, @Tag(2) int of, @Tag(3) String release) {}
+
+    /** @param digest of all the table's facts, as other facts can give the same view and yet change it when they meet */
+    record View(@Tag(1) String table, @Tag(2) long digest, @Tag(3) byte[] compact) {
+        int bytes() {
+            return table.length() + Long.BYTES + compact.length;
+        }
+
+        boolean isSameAs(View other) {
+            return table.equals(other.table) && digest == other.digest && Arrays.equals(compact, other.compact);
+        }
+    }
+
+    record Views(@Tag(1) List<View> views) {}
+
     private Lines() {}
 
     public static Key start(String partition) {
@@ -104,6 +125,16 @@ public final class Lines {
 
     public static MetadataRow toMetadata(Row row) {
         return new MetadataRow(nameOf(row.key()), row.micros(), row.lineValue());
+    }
+
+    /** The values among all rows of one partition, none of which has ended. */
+    static List<MetadataRow> livingAmong(List<Row> rows) {
+        List<Extent> erased =
+                rows.stream().map(Extent::of).takeWhile(Extent::isRange).toList();
+        return rows.stream()
+                .filter(row -> isValue(row) && erased.stream().noneMatch(it -> it.hides(Extent.of(row))))
+                .map(Lines::toMetadata)
+                .toList();
     }
 
     private static String nameOf(Key key) {

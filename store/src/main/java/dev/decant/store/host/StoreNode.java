@@ -1,5 +1,6 @@
 package dev.decant.store.host;
 
+import dev.decant.store.catalog.KeptViews;
 import dev.decant.protocol.level.ClusterLevel;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Unavailable;
@@ -420,6 +421,9 @@ public final class StoreNode implements Network.Service {
         ports.loop().execute(calling::hurry);
         if (Group.hasLines(run.self().id().group())) {
             LineKeeper.serve(run, ports, store.limits());
+        }
+        if (run.self().id().group() == Group.CATALOG) {
+            KeptViews.serve(run, ports, store.access().release().name());
         }
     }
 

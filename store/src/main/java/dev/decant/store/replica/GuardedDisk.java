@@ -56,11 +56,11 @@ final class GuardedDisk {
         });
     }
 
-    /** It grows before the writer hears that its write is done, so before any snapshot or acknowledgement tells of that. */
-    long versionOf(long hash) {
+    /** They grow before the writer hears that its write is done, so before any snapshot or acknowledgement tells of that. */
+    RowVersions versions() {
         requireOpen();
         versions = versions == null ? new RowVersions() : versions;
-        return versions.of(hash);
+        return versions;
     }
 
     CompletableFuture<Void> ingest(List<Disk.StagedFile> files) {

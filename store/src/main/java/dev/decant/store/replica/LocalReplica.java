@@ -95,6 +95,9 @@ public interface LocalReplica {
     /** While this stays the same, every snapshot that is asked for has the same rows of that hash. */
     long versionOf(long hash);
 
+    /** The {@linkplain #versionOf version} of a hash passes this one when its rows next change, and not before. */
+    long latestVersion();
+
     /** The caller closes it. */
     CompletableFuture<ReplicaSnapshot> snapshot();
 

@@ -6,11 +6,19 @@ import java.nio.ByteBuffer;
 
 /** For each hash, a number that has grown whenever its rows on the disk may have changed. Many hashes share one. */
 final class RowVersions {
-    private final long[] ofSome = new long[1024];
+    /** About as many as a large catalog has tables, so that a batch of moves leaves most of their views current. */
+    private final long[] ofSome = new long[1 << 16];
+
     private long ofAll;
+    private long latest;
+
+    /** No hash has a greater one, and every later change gives a greater one. */
+    long latest() {
+        return latest;
+    }
 
     long of(long hash) {
-        return ofAll + ofSome[Math.floorMod(hash, ofSome.length)];
+        return Math.max(ofAll, ofSome[Math.floorMod(hash, ofSome.length)]);
     }
 
     void change(DiskBatch batch) {
@@ -26,13 +34,13 @@ final class RowVersions {
     }
 
     void changeAll() {
-        ofAll++;
+        ofAll = ++latest;
     }
 
     /** A cell or a deadline changes only with its row. */
     private void change(Disk.Column column, byte[] key) {
         if (column == Disk.Column.ROWS) {
-            ofSome[Math.floorMod(Layout.hashOf(ByteBuffer.wrap(key)), ofSome.length)]++;
+            ofSome[Math.floorMod(Layout.hashOf(ByteBuffer.wrap(key)), ofSome.length)] = ++latest;
         }
     }
 }

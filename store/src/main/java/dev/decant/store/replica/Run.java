@@ -255,7 +255,12 @@ final class Run implements LocalReplica {
 
     @Override
     public long versionOf(long hash) {
-        return core.disk().versionOf(hash);
+        return core.disk().versions().of(hash);
+    }
+
+    @Override
+    public long latestVersion() {
+        return core.disk().versions().latest();
     }
 
     @Override
