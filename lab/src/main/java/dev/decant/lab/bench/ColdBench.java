@@ -1,11 +1,10 @@
 package dev.decant.lab.bench;
 
-import dev.decant.lab.load.RequestMix;
-import dev.decant.lab.load.Traffic;
-import java.util.function.IntFunction;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.lab.history.Table;
+import dev.decant.lab.load.RequestMix;
+import dev.decant.lab.load.Traffic;
 import dev.decant.lab.rig.LocalRun;
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -159,7 +159,8 @@ final class ColdBench implements Callable<Integer> {
             });
             double cpu = catalogCpu(cluster);
             double seconds = Report.seconds(() -> onEach(
-                    stores, n -> Async.forEach(orders.get(n), LOOKUPS_AT_ONCE, t -> check(stores.get(n), servers.get(n), t))));
+                    stores,
+                    n -> Async.forEach(orders.get(n), LOOKUPS_AT_ONCE, t -> check(stores.get(n), servers.get(n), t))));
             report.result(
                     "%d servers had %,d views each after %.1f s, %s, which spent %.1f s of CPU",
                     count, tables, seconds, how, catalogCpu(cluster) - cpu);
@@ -196,7 +197,8 @@ final class ColdBench implements Callable<Integer> {
 
     private static void onEach(List<SiteStore> stores, IntFunction<CompletableFuture<?>> work) {
         IntStream.range(0, stores.size())
-                .mapToObj(n -> CompletableFuture.supplyAsync(() -> work.apply(n), stores.get(n).loop())
+                .mapToObj(n -> CompletableFuture.supplyAsync(
+                                () -> work.apply(n), stores.get(n).loop())
                         .thenCompose(running -> running))
                 .toList()
                 .forEach(CompletableFuture::join);

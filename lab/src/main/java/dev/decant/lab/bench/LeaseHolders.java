@@ -52,11 +52,7 @@ final class LeaseHolders implements AutoCloseable {
         return new ServerRole(
                 ports,
                 new Settings(
-                        new SiteRegistry(ports, limits, site.site(), cluster.sites()),
-                        name,
-                        lease,
-                        placements,
-                        limits),
+                        new SiteRegistry(ports, limits, site.site(), cluster.sites()), name, lease, placements, limits),
                 site.store());
     }
 

@@ -73,7 +73,8 @@ final class SmallMovesBench implements Callable<Integer> {
     private Figures measure(Testbed bed, List<Table> moving) {
         ClusterMetrics nodes = new ClusterMetrics(bed.cluster(), ClusterProcess.Role.STORAGE);
         try (LocalRun warmUp = bed.countInTurns(bed.traffic(), true)) {
-            report.result("warming up: %.1f s", warmUp.apply(plan(moving, 0), false).promotedSeconds());
+            report.result(
+                    "warming up: %.1f s", warmUp.apply(plan(moving, 0), false).promotedSeconds());
         }
         StallReport stalls = new StallReport(bed.cluster());
         long callsBefore = nodes.sum(CALLS);
@@ -123,7 +124,7 @@ final class SmallMovesBench implements Callable<Integer> {
     }
 
     private static String plan(List<Table> moving, int batch) {
-        return Workload.plan(
-                moving.stream().map(it -> new Workload.PlannedMove(it, batch % 2 == 0 ? "cold" : "hot", it.shards())));
+        return Workload.plan(moving.stream()
+                .map(it -> new Workload.PlannedMove(it, batch % 2 == 0 ? "cold" : "hot", it.shards())));
     }
 }

@@ -1,6 +1,5 @@
 package dev.decant.protocol.catalog;
 
-import java.util.Optional;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.MetadataPartition;
@@ -11,6 +10,7 @@ import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.protocol.support.MetadataReads;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;

@@ -49,7 +49,8 @@ public final class CompactView {
                 .text(view.home().first())
                 .list(
                         view.home().facts(),
-                        (out, fact) -> out.text(fact.toRow().key()).bytes(fact.toRow().value()))
+                        (out, fact) ->
+                                out.text(fact.toRow().key()).bytes(fact.toRow().value()))
                 .number(view.revertMark())
                 .flag(view.isRestoring())
                 .seal();

@@ -1,11 +1,9 @@
 package dev.decant.protocol.lease;
 
-import java.util.Optional;
-import dev.decant.protocol.catalog.CompactView;
-import java.util.function.BooleanSupplier;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.CompactView;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableView;
 import dev.decant.protocol.port.Event;
@@ -23,10 +21,12 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A server's views of the tables that it has used. Worth nothing without the {@link ServerLease}. */

@@ -1,7 +1,7 @@
 package dev.decant.protocol.port;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 

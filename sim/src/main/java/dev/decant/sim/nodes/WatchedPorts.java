@@ -1,6 +1,5 @@
 package dev.decant.sim.nodes;
 
-import java.util.Map;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.MetadataPartition;
@@ -23,6 +22,7 @@ import dev.decant.sim.store.CallOutcome;
 import dev.decant.store.format.Group;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;

@@ -23,7 +23,13 @@ record StoryWorld(
     static final String TABLE = "t";
 
     private record StoryLimits(
-            int logBacklog, Duration roundRest, Duration epochLength, long bytesInBequests, long sliceBytes, int missesWhenCold, int viewSlices)
+            int logBacklog,
+            Duration roundRest,
+            Duration epochLength,
+            long bytesInBequests,
+            long sliceBytes,
+            int missesWhenCold,
+            int viewSlices)
             implements Limits {
         @Override
         public long chunkBytes() {
@@ -56,8 +62,8 @@ record StoryWorld(
                 deploy.duration("epoch", Limits.STANDARD.epochLength()),
                 deploy.has("without-bequests") ? 0 : Limits.STANDARD.bytesInBequests(),
                 deploy.number("slice-bytes", (int) Limits.STANDARD.sliceBytes()),
- deploy.has("bulk-views") ? 0 : Limits.STANDARD.missesWhenCold(),
- deploy.has("bulk-views") ? 1 : Limits.STANDARD.viewSlices());
+                deploy.has("bulk-views") ? 0 : Limits.STANDARD.missesWhenCold(),
+                deploy.has("bulk-views") ? 1 : Limits.STANDARD.viewSlices());
         Deployment deployment = new Deployment(
                 world,
                 new Deployment.Shape(

@@ -1,8 +1,6 @@
 package dev.decant.store.catalog;
 
 import dev.decant.protocol.Safeguard;
-import java.util.stream.Collectors;
-import java.util.LinkedHashMap;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -27,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +34,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The catalog's port, on the group that all sites share and on this site's own. */
@@ -67,7 +67,13 @@ final class CatalogStore implements MetadataStore {
             CompletableFuture<List<Answer<Lines.Page>>> answers,
             Function<List<Row>, CompletableFuture<?>> give) {}
 
-    CatalogStore(ProtocolLoop loop, Quorums quorums, QuorumRows rows, CharterSource charters, StoreLimits limits, String release) {
+    CatalogStore(
+            ProtocolLoop loop,
+            Quorums quorums,
+            QuorumRows rows,
+            CharterSource charters,
+            StoreLimits limits,
+            String release) {
         this.release = release;
         this.loop = loop;
         this.quorums = quorums;

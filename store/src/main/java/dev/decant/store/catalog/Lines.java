@@ -1,6 +1,5 @@
 package dev.decant.store.catalog;
 
-import java.util.Arrays;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
@@ -10,6 +9,7 @@ import dev.decant.store.format.Shard;
 import dev.decant.store.format.Tag;
 import dev.decant.store.port.Network;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -79,10 +79,14 @@ public final class Lines {
             @Tag(1) long run, @Tag(2) long count, @Tag(3) List<Long> hashes) {}
 
     /** One of so many equal ranges of hashes. The release is the caller's. */
-    record ReadViews(@Tag(1) int slice, @Tag(2) int of, @Tag(3) String release) {}
+    record ReadViews(
+            @Tag(1) int slice, @Tag(2) int of, @Tag(3) String release) {}
 
     /** @param digest of all the table's facts, as other facts can give the same view and yet change it when they meet */
-    record View(@Tag(1) String table, @Tag(2) long digest, @Tag(3) byte[] compact) {
+    record View(
+            @Tag(1) String table,
+            @Tag(2) long digest,
+            @Tag(3) byte[] compact) {
         int bytes() {
             return table.length() + Long.BYTES + compact.length;
         }

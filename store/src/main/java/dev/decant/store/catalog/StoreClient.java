@@ -40,7 +40,8 @@ public final class StoreClient {
                 loop, charters, catalogHolders, this::metadata, new Hosts(loop, access, charters, this::catalog));
         this.quorums = new Quorums(loop, charters.peers(), directory, limits, level);
         this.rows = new QuorumRows(loop, quorums, limits);
-        this.catalog = new CatalogStore(loop, quorums, rows, charters, limits, access.release().name());
+        this.catalog = new CatalogStore(
+                loop, quorums, rows, charters, limits, access.release().name());
         this.ballots = new BallotGroups(loop, quorums, charters, directory, limits);
     }
 

@@ -1,6 +1,5 @@
 package dev.decant.store.host;
 
-import dev.decant.store.catalog.KeptViews;
 import dev.decant.protocol.level.ClusterLevel;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Unavailable;
@@ -11,6 +10,7 @@ import dev.decant.store.call.Call;
 import dev.decant.store.call.Handlers;
 import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.Directory;
+import dev.decant.store.catalog.KeptViews;
 import dev.decant.store.catalog.LineKeeper;
 import dev.decant.store.catalog.StoreAccess;
 import dev.decant.store.catalog.StoreClient;
