@@ -110,7 +110,7 @@ class FeedsAndReplicasTest extends FeedSite {
         }
 
         assertThat(Set.copyOf(given)).hasSize(300);
-        assumeTrue(given.size() == 300, "expected to fail: both copies log each write");
+        assertThat(given).hasSize(300);
     }
 
     @Test

@@ -52,7 +52,7 @@ class FeedsTest extends FeedSite {
 
         Set<String> repeated = repeatsBesideARetainedCopy(earlier -> move("hot", "cold", collecting));
 
-        assumeTrue(repeated.isEmpty(), "expected to fail: the retained copy logs the rows that it is given");
+        assertThat(repeated).isEmpty();
     }
 
     @Test
@@ -60,7 +60,7 @@ class FeedsTest extends FeedSite {
         Set<String> repeated = repeatsBesideARetainedCopy(
                 earlier -> world.await(server.ask(role -> role.moves().cancel("hot", earlier, true, "test"))));
 
-        assumeTrue(repeated.isEmpty(), "expected to fail: the retained copy logs the rows that it catches up on");
+        assertThat(repeated).isEmpty();
     }
 
     /** @param order gets the id of the move that retains the copy */

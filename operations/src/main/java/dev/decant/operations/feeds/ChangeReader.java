@@ -49,6 +49,9 @@ final class ChangeReader {
 
         /** Whether it goes on without the changes of a storage that cannot be read. */
         boolean passesOver(String storage, Throwable failure);
+
+        /** Whether it leaves a storage's entries from here on for later, as another copy's log has the next one too. */
+        boolean putsOff(String storage);
     }
 
     private record Entry(Shard shard, RowHead head, LogVector position, boolean isNews) {}
@@ -59,11 +62,13 @@ final class ChangeReader {
     private final Documents documents;
     private final GroupLogs logs;
     private final FailingShards failing;
+    private final Repeats repeats;
 
     /** Any read may turn out to be of the largest documents. */
     private final ConcurrencyLimiter reads = new ConcurrencyLimiter(() -> TABLES_AT_ONCE);
 
-    ChangeReader(LoggedTables tables, Documents documents, GroupLogs logs, FailingShards failing) {
+    ChangeReader(LoggedTables tables, Documents documents, GroupLogs logs, FailingShards failing, Repeats repeats) {
+        this.repeats = repeats;
         this.failing = failing;
         this.tables = tables;
         this.documents = documents;
@@ -71,8 +76,8 @@ final class ChangeReader {
     }
 
     /** Says whether all of the page's entries were taken. */
-    CompletableFuture<Boolean> read(Answer<LogCalls.Entries> page, String scope, Taker taker) {
-        Reading reading = new Reading(page, scope, taker);
+    CompletableFuture<Boolean> read(Answer<LogCalls.Entries> page, Feed feed, String scope, Taker taker) {
+        Reading reading = new Reading(page, feed, scope, taker);
         return Async.repeatWhile(
                         () -> reading.hasRoom && !reading.hasMetFailure && reading.taken < reading.entries.size(),
                         reading::readSome)
@@ -94,10 +99,12 @@ final class ChangeReader {
 
     private final class Reading {
         final Answer<?> source;
+        final Feed feed;
         final String scope;
         final Taker taker;
         final List<Entry> entries = new ArrayList<>();
         final Map<Place, FeedPage.Changed> found = new HashMap<>();
+        final Map<Shard, Repeats.Verdict> verdicts = new HashMap<>();
         int taken;
         int atOnce = ENTRIES_AT_ONCE;
         long bytes;
@@ -106,7 +113,8 @@ final class ChangeReader {
         /** It then ends early, as each of a page's shards might take a timeout. */
         boolean hasMetFailure;
 
-        Reading(Answer<LogCalls.Entries> page, String scope, Taker taker) {
+        Reading(Answer<LogCalls.Entries> page, Feed feed, String scope, Taker taker) {
+            this.feed = feed;
             this.scope = scope;
             this.source = page;
             this.taker = taker;
@@ -131,6 +139,7 @@ final class ChangeReader {
                             .add(it.head));
             Set<Shard> read = new HashSet<>();
             found.clear();
+            verdicts.clear();
             bytes = 0;
             return Async.forEach(
                             List.copyOf(byShard.entrySet()),
@@ -155,7 +164,7 @@ final class ChangeReader {
             Supplier<CompletableFuture<?>> probe = probeOf(shard, heads.get(0).key());
             return failing.requireMended(shard, probe)
                     .thenCompose(mended -> tables.with(
-                                    shard.storage(), table -> reads.pass(() -> readRows(table, shard, heads)), true)
+                                    shard.storage(), table -> readNews(table, shard, heads), true)
                             // A failed write that full disks cannot take must not hold up the entries before it.
                             .exceptionallyCompose(failure -> heads.size() > 1 && Reason.of(failure) == Reason.FULL
                                     ? completedFuture(false)
@@ -172,20 +181,39 @@ final class ChangeReader {
         }
 
         void offer(Entry entry) {
+            Repeats.Verdict verdict = verdicts.getOrDefault(entry.shard, Repeats.Verdict.NONE);
+            boolean isGiven = verdict.given().contains(entry.head);
+            String storage = entry.shard.storage();
+            boolean isNews = !isGiven
+                    && taker.wants(entry.position, storage)
+                    && !(verdict.waiting().contains(entry.head) && taker.putsOff(storage));
             // A key that has only been claimed has no state yet.
             Optional<FeedPage.Changed> change = Optional.ofNullable(found.get(new Place(entry.shard, entry.head.key())))
-                    .filter(it -> taker.wants(entry.position, entry.shard.storage())
-                            && it.row().micros() > 0);
+                    .filter(it -> isNews && it.row().micros() > 0);
             hasRoom = hasRoom && taker.take(entry.position, change);
             taken++;
         }
 
         /** Says false if they are too large to be read together. */
-        CompletableFuture<Boolean> readRows(TableRef table, Shard shard, List<RowHead> heads) {
+        CompletableFuture<Boolean> readNews(TableRef table, Shard shard, List<RowHead> heads) {
             // A replica does not know whose a shard is until that is filled.
             if (!table.name().startsWith(scope)) {
                 return completedFuture(true);
             }
+            return documents
+                    .views()
+                    .hold(table)
+                    .thenCompose(held -> repeats.judge(feed, scope, table, held.view(), shard, heads))
+                    .thenCompose(verdict -> {
+                        verdicts.put(shard, verdict);
+                        List<RowHead> news = heads.stream()
+                                .filter(it -> !verdict.given().contains(it))
+                                .toList();
+                        return news.isEmpty() ? completedFuture(true) : reads.pass(() -> readRows(table, shard, news));
+                    });
+        }
+
+        CompletableFuture<Boolean> readRows(TableRef table, Shard shard, List<RowHead> heads) {
             if (bytes > BYTES_AT_ONCE) {
                 return completedFuture(false);
             }

@@ -77,6 +77,11 @@ public record FeedPosition(
         return each;
     }
 
+    /** How far the entries of one storage have been dealt with. */
+    LogVector of(String storage) {
+        return lagging().getOrDefault(storage, furthest());
+    }
+
     LogVector furthest() {
         return detour.orElse(vector);
     }

@@ -1,5 +1,7 @@
 package dev.decant.operations.feeds;
 
+import dev.decant.protocol.Safeguard;
+import dev.decant.store.quorum.QuietGroups;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class FeedRead {
     private static final int GROUPS_AT_ONCE = 16;
 
+    /** So many are asked at once whether they have anything at all. That takes one call to each of their nodes. */
+    private static final int GLANCES_AT_ONCE = 4096;
+
     /** Bounds the size of an ack. */
     private static final int GROUPS_WITH_CHANGES = 48;
 
@@ -55,6 +60,7 @@ final class FeedRead {
     record Parts(
             ProtocolLoop loop,
             GroupLogs logs,
+            QuietGroups quiet,
             ChangeReader changes,
             FeedStore store,
             FeedTurns turns,
@@ -66,6 +72,12 @@ final class FeedRead {
         FeedPosition position;
         boolean hasChanges;
         boolean isWatched;
+
+        /** Whether it has been asked if it has anything, since the call began or began to make sure. */
+        boolean hasHadGlance;
+
+        /** Whether some storage among the stuck ones only waits for the ack of another copy's entries. */
+        boolean hasPutOff;
 
         /** The storages that it does without until it has rested. */
         final Set<String> stuck = new HashSet<>();
@@ -85,6 +97,10 @@ final class FeedRead {
             this.position = stored;
         }
 
+        void pass(LogVector quietUpTo) {
+            position = position.raise(quietUpTo, position.seat());
+        }
+
         Map<String, LogVector> toCatchUp() {
             Map<String, LogVector> lagging = position.lagging();
             lagging.keySet().removeIf(it -> stuck.contains(it) || served.contains(it));
@@ -102,6 +118,7 @@ final class FeedRead {
     private CompletableFuture<Void> woken = Async.done();
     private boolean isMakingSure;
     private boolean hasAnyFailed;
+    private boolean hasRead;
 
     /** Whether it begins beyond what has been acknowledged. It must then store no position, or those changes would never come again. */
     private final boolean isAhead;
@@ -119,7 +136,7 @@ final class FeedRead {
         // So that a group with a backlog cannot keep the others out of every answer.
         Collections.rotate(cursors, parts.loop.random().nextInt(Integer.MAX_VALUE));
         cursors.stream()
-                .filter(it -> !parts.logs.seemsQuiet(it.stored.group(), it.stored.vector()))
+                .filter(it -> !parts.quiet.seemsQuiet(it.stored.group(), it.stored.vector(), query.scope()))
                 .forEach(due::add);
     }
 
@@ -164,6 +181,7 @@ final class FeedRead {
         }
         isMakingSure = true;
         cursors.stream().filter(it -> it.failure == null).forEach(due::add);
+        cursors.forEach(it -> it.hasHadGlance = false);
         return Async.done();
     }
 
@@ -194,10 +212,34 @@ final class FeedRead {
     /** Once it has a change it keeps its turn, and fills the answer. */
     private CompletableFuture<Void> gather() {
         int[] roundsLeft = {GROUPS_AT_ONCE};
-        return readSome()
+        return passQuietGroups()
+                .thenCompose(passed -> readSome())
                 .thenCompose(read -> Async.repeatWhile(
                         () -> !gathered.isEmpty() && hasRoom() && !due.isEmpty() && roundsLeft[0]-- > 0,
                         this::readSome));
+    }
+
+    /** Not before the first groups have been read: a busy feed fills its answer from those, and need not ask the others at all. */
+    private CompletableFuture<?> passQuietGroups() {
+        boolean isWorthIt =
+                isMakingSure ? Safeguard.FEED_COVERS_QUORUM.holds() : hasRead && due.size() > GROUPS_AT_ONCE;
+        hasRead = true;
+        List<Cursor> some = due.stream()
+                .filter(it -> isWorthIt && !it.hasHadGlance && it.stuck.isEmpty() && !isSilent(it))
+                .limit(GLANCES_AT_ONCE)
+                .toList();
+        return Async.map(some, cursor -> {
+            FeedPosition at = cursor.position;
+            cursor.hasHadGlance = true;
+            return (isMakingSure
+                            ? parts.quiet.makeSure(at.group(), at.vector(), query.scope())
+                            : parts.quiet.glance(at.group(), at.seat(), at.vector(), query.scope()))
+                    .thenAccept(quiet -> quiet.ifPresent(reached -> {
+                        cursor.pass(reached);
+                        cursor.failure = null;
+                        due.remove(cursor);
+                    }));
+        });
     }
 
     private boolean hasRoom() {
@@ -266,7 +308,7 @@ final class FeedRead {
     private CompletableFuture<Void> take(Cursor cursor, LogVector since, Answer<LogCalls.Entries> page) {
         Progress progress = new Progress(cursor, since, page.from().seat());
         return parts.changes
-                .read(page, query.scope(), progress)
+                .read(page, feed, query.scope(), progress)
                 .whenComplete((isWhole, failure) ->
                         progress.reach(failure == null && isWhole ? page.body().reached() : LogVector.EMPTY))
                 .thenAccept(isWhole -> {
@@ -280,6 +322,7 @@ final class FeedRead {
                     }
                     cursor.served.clear();
                     if (cursor.failure == null
+                            && !cursor.hasPutOff
                             && cursor.goal != null
                             && !cursor.position.vector().covers(cursor.goal)) {
                         throw new Unavailable(page.from() + " is catching up, and its neighbours do not answer");
@@ -342,6 +385,19 @@ final class FeedRead {
                     && !lagging.getOrDefault(storage, furthest).covers(entry);
         }
 
+        @Override
+        public boolean putsOff(String storage) {
+            // Half of the room for lags is left to storages that cannot be read.
+            if (lagsOfAckWith(cursor) >= MOST_LAGS / 2) {
+                return false;
+            }
+            reach(LogVector.EMPTY);
+            cursor.stuck.add(storage);
+            cursor.hasPutOff = true;
+            held.add(storage);
+            return true;
+        }
+
         /** The other lags then wait too, as each might take a timeout. */
         @Override
         public boolean passesOver(String storage, Throwable failure) {
@@ -378,18 +434,21 @@ final class FeedRead {
     private void watch(Cursor cursor) {
         FeedPosition at = cursor.position;
         cursor.isWatched = true;
-        Async.detach((cursor.failure == null
-                        ? parts.logs.awaitEntries(at.group(), at.seat(), at.vector())
-                        : Async.sleep(parts.loop, REST_AFTER_FAILURE))
-                .thenRun(() -> {
-                    cursor.isWatched = false;
-                    if (nanosLeft() > 0) {
-                        cursor.stuck.clear();
-                        cursor.served.clear();
-                        due.add(cursor);
-                        woken.complete(null);
-                    }
-                }));
+        CompletableFuture<Optional<LogVector>> ended = cursor.failure == null && !cursor.hasPutOff
+                ? parts.quiet.watch(at.group(), at.seat(), at.vector(), query.scope())
+                : Async.sleep(parts.loop, REST_AFTER_FAILURE).thenApply(rested -> Optional.empty());
+        Async.detach(ended.thenAccept(quiet -> {
+            cursor.isWatched = false;
+            if (nanosLeft() > 0) {
+                quiet.ifPresentOrElse(cursor::pass, () -> {
+                    cursor.stuck.clear();
+                    cursor.served.clear();
+                    cursor.hasPutOff = false;
+                    due.add(cursor);
+                });
+                woken.complete(null);
+            }
+        }));
     }
 
     /** Nobody acknowledges an empty answer, and a feed of quiet tables must not fall behind the writes of others. */
@@ -419,11 +478,12 @@ final class FeedRead {
         Optional<Throwable> failure =
                 cursors.stream().flatMap(it -> Stream.ofNullable(it.failure)).findFirst();
         boolean isEmpty = gathered.isEmpty();
+        boolean isLevel = isEmpty && isCaughtUp() && hasSaved && cursors.stream().noneMatch(it -> it.hasPutOff);
         boolean hasMore = !isEmpty && !due.isEmpty();
         return isEmpty && failure.isPresent()
                 ? failedFuture(failure.get())
                 : completedFuture(new FeedPage(
-                        gathered.take(), ackOf(it -> it.hasChanges), isEmpty && isCaughtUp() && hasSaved, hasMore));
+                        gathered.take(), ackOf(it -> it.hasChanges), isLevel, hasMore));
     }
 
     private FeedAck ackOf(Predicate<Cursor> which) {

@@ -1,5 +1,7 @@
 package dev.decant.operations.feeds;
 
+import dev.decant.store.quorum.QuietGroups;
+import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -35,13 +37,11 @@ public final class Feeds {
     private static final int MOST = 1000;
     private static final int GROUPS_AT_ONCE = 64;
 
-    /** Among a feed's positions, it says that movers have recorded {@link Departures} for all of its life. Those of 0.3.0 did not. */
-    private static final FeedPosition KNOWS_DEPARTURES = new FeedPosition(Group.CATALOG, LogVector.of(0, 1), 0);
-
     private final ProtocolLoop loop;
     private final StoreClient client;
     private final FeedStore store;
     private final GroupLogs logs;
+    private final QuietGroups quiet;
     private final ChangeReader changes;
     private final LogEnds logEnds;
     private final Departures departures;
@@ -62,12 +62,14 @@ public final class Feeds {
         this.client = client;
         this.store = new FeedStore(ports.metadata(), limits.partitionPageLines());
         this.logs = new GroupLogs(loop, client.quorums(), client.limits());
+        this.quiet = new QuietGroups(loop, client.quorums(), logs);
         this.lostLogs = new LostLogs(loop, logs, leftLogs, departures);
         this.changes = new ChangeReader(
                 new LoggedTables(new StorageOwners(ports.metadata()), catalog, limits.cachedTables()),
                 documents,
                 logs,
-                new FailingShards(loop));
+                new FailingShards(loop),
+ new Repeats(client.quorums(), catalog, store, logs, limits.cachedTables()));
     }
 
     /** It covers the writes that begin once this is done. A repeat changes nothing. */
@@ -136,7 +138,7 @@ public final class Feeds {
     }
 
     private CompletableFuture<List<FeedPosition>> presentPositions() {
-        List<FeedPosition> positions = new ArrayList<>(List.of(KNOWS_DEPARTURES));
+        List<FeedPosition> positions = new ArrayList<>();
         return logEnds.read()
                 .thenCompose(ends -> client.directory()
                         .groupIds()
@@ -146,8 +148,9 @@ public final class Feeds {
                                 group -> presentOrFirst(group, ends.get(group)).thenAccept(positions::add))))
                 .thenCompose(asked -> leftLogs.read(
                         positions.stream().map(FeedPosition::group).sorted().toList()))
-                .thenApply(left -> positions.stream()
-                        .map(it -> it.raise(left.apply(it.group()).logged(), it.seat()))
+                .thenApply(left -> Stream.concat(
+                        Stream.of(FeedMarks.ofNewFeed(loop.wallMicros())), positions.stream()
+                        .map(it -> it.raise(left.apply(it.group()).logged(), it.seat())))
                         .toList());
     }
 
@@ -218,9 +221,9 @@ public final class Feeds {
 
     /** Asked at every call, since a mover that has yet to hear of the retirement may still record a departure. */
     private CompletableFuture<Void> requireNothingMissed(Feed feed, String scope, FeedPosition position) {
-        return store.positions(feed.id(), scope, List.of(KNOWS_DEPARTURES.group()))
+        return store.positions(feed.id(), scope, List.of(Group.CATALOG))
                 .thenAcceptBoth(departures.anyBeyond(position.group(), scope, position.vector()), (mark, isBehind) -> {
-                    if (isBehind || mark.get(0).vector().isEmpty()) {
+                    if (isBehind || !FeedMarks.knowsDepartures(mark.get(0))) {
                         throw FeedRead.expired(feed);
                     }
                 });
@@ -262,7 +265,7 @@ public final class Feeds {
                 .thenCompose(all -> store.positions(feed.id(), query.scope(), query.shareOf(all)))
                 .thenCompose(positions -> ends.thenCompose(known -> unfinished(feed, query.scope(), positions, known)))
                 .thenCompose(positions -> new FeedRead(
-                                new FeedRead.Parts(loop, logs, changes, store, turns, silent, this::isUnused),
+                                new FeedRead.Parts(loop, logs, quiet, changes, store, turns, silent, this::isUnused),
                                 feed,
                                 query,
                                 after.filter(it -> it.feed() == feed.id()

@@ -23,7 +23,33 @@ public final class LogCalls {
     public static final Call<ReplicaCalls.Read, ReplicaCalls.Found> LOGGED_ROWS =
             new Call<>(8, "logged-rows", Callee.VOTER, Lane.CLIENT, ReplicaCalls.Read.class, ReplicaCalls.Found.class);
 
+    /** Which of another copy's entries this shard has logged too. From format level 6. */
+    public static final Call<AskTwins, Twins> TWINS =
+            new Call<>(160, "twins", Callee.VOTER, Lane.CLIENT, AskTwins.class, Twins.class);
+
+    /**
+     * Gives the first entry of the wanted tables. While there is none it waits, up to its patience, so the writes of other tables wake
+     * nobody. From format level 6.
+     */
+    public static final Call<Watch, Entries> WATCH =
+            new Call<>(161, "watch", Callee.VOTER, Lane.STREAM, Watch.class, Entries.class);
+
     private LogCalls() {}
+
+    /** @param passed how far the feed has dealt with this shard's entries */
+    public record AskTwins(@Tag(1) Shard shard, @Tag(2) LogVector passed, @Tag(3) List<RowHead> heads) {}
+
+    /**
+     * Both name heads by their places in the request. A head that is in neither is not known to be logged here.
+     *
+     * @param passed those that an entry within the vector covers
+     * @param ahead those whose entries are yet to come, as far as the replica can tell
+     */
+    public record Twins(@Tag(1) List<Integer> passed, @Tag(2) List<Integer> ahead) {
+        public static final Twins NONE = new Twins(List.of(), List.of());
+    }
+
+    public record Watch(@Tag(1) LogVector since, @Tag(2) String tablePrefix, @Tag(3) Duration patience) {}
 
     /**
      * @param tablePrefix the entries of shards that are known to be another table's are passed over
@@ -46,6 +72,11 @@ public final class LogCalls {
             @Tag(4) boolean isTooLate,
             @Tag(64) long oldestMicros) {
         public static final Entries TOO_LATE = new Entries(List.of(), LogVector.EMPTY, false, true, 0);
+
+        /** Whether the replica has logged nothing that is wanted, up to the end of its logs. */
+        public boolean isQuiet() {
+            return series.isEmpty() && !hasMore && !isTooLate;
+        }
     }
 
     /** Entries at consecutive positions of one log, from the position {@code first}. */

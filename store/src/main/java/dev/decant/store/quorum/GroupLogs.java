@@ -34,15 +34,9 @@ public final class GroupLogs {
     /** The next replica is asked too after this long. */
     private static final Duration HEDGE_AFTER = Duration.ofMillis(400);
 
-    /** A silent replica holds up a feed that waits for at most twice this. */
-    private static final Duration WATCH_LASTS = Duration.ofSeconds(2);
-
-    private record Watch(LogVector since, CompletableFuture<Void> ended) {}
-
     private final ProtocolLoop loop;
     private final Quorums quorums;
     private final StoreLimits limits;
-    private final Map<Long, Watch> watches = new HashMap<>();
 
     public GroupLogs(ProtocolLoop loop, Quorums quorums, StoreLimits limits) {
         this.loop = loop;
@@ -110,32 +104,10 @@ public final class GroupLogs {
                 });
     }
 
-    /** Whether a replica is being watched, and has not told of anything beyond the vector. It only saves calls. */
-    public boolean seemsQuiet(long group, LogVector since) {
-        Watch watch = watches.get(group);
-        return watch != null && since.covers(watch.since);
-    }
-
-    /** Done when the group is worth another look. It never fails, and all who wait share one call. */
-    public CompletableFuture<Void> awaitEntries(long group, int seat, LogVector since) {
-        if (seemsQuiet(group, since)) {
-            return requireNonNull(watches.get(group)).ended;
-        }
-        Watch watch = new Watch(since, new CompletableFuture<>());
-        watches.put(group, watch);
-        Async.whenEnded(
-                candidates(group, seat)
-                        .thenCompose(holders -> quorums.peers()
-                                .call(
-                                        holders.get(0),
-                                        LogCalls.AWAIT_ENTRIES,
-                                        new LogCalls.AwaitEntries(since, WATCH_LASTS),
-                                        WATCH_LASTS.multipliedBy(2))),
-                (answer, failure) -> {
-                    watches.remove(group, watch);
-                    watch.ended.complete(null);
-                });
-        return watch.ended;
+    /** Any replica can answer, but only the one that the feed has read last knows its position exactly. */
+    public CompletableFuture<LogCalls.Twins> twins(int seat, LogCalls.AskTwins ask) {
+        return askAny(ask.shard().group(), seat, LogCalls.TWINS, ask, any -> true)
+                .thenApply(Answer::body);
     }
 
     private String site() {
@@ -143,7 +115,7 @@ public final class GroupLogs {
     }
 
     /** Those in that seat first. */
-    private CompletableFuture<List<Holder>> candidates(long group, int seat) {
+    CompletableFuture<List<Holder>> candidates(long group, int seat) {
         return quorums.groups()
                 .usedBy(group, site())
                 .thenApply(holders -> holders.stream()

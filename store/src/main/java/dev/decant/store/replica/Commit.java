@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import java.util.function.Predicate;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
@@ -337,6 +338,11 @@ final class Commit {
 
     void forEachLogged(BiConsumer<Shard, Row> visitor) {
         entries.forEach((source, rows) -> rows.values().forEach(row -> visitor.accept(source.shard, row)));
+    }
+
+    /** Whether it has an entry of any kind for such a shard. Only once it is finished. */
+    boolean hasEntryOf(Predicate<ShardRecord> wanted) {
+        return appended.stream().anyMatch(it -> wanted.test(shard(it.chunk().shard())));
     }
 
     List<Key> loggedKeys() {

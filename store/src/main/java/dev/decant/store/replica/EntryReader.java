@@ -60,7 +60,11 @@ final class EntryReader {
     }
 
     private boolean isWanted(ShardRecord shard) {
-        return shard.table().isEmpty() || shard.table().startsWith(ask.tablePrefix());
+        return isWanted(shard, ask.tablePrefix());
+    }
+
+    static boolean isWanted(ShardRecord shard, String tablePrefix) {
+        return shard.table().isEmpty() || shard.table().startsWith(tablePrefix);
     }
 
     private boolean take(long log, long last, LogChunk chunk) {

@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.port.Unavailable;
@@ -20,7 +21,7 @@ import java.util.function.Predicate;
 
 /** Answers {@link LogCalls}. */
 final class LogAnswers {
-    private record Waiter(LogVector since, CompletableFuture<Call.Nothing> woken) {}
+    private record Waiter(Predicate<Commit> isNews, CompletableFuture<Call.Nothing> woken) {}
 
     private final Core core;
     private final Set<Waiter> waiting = new LinkedHashSet<>();
@@ -33,7 +34,9 @@ final class LogAnswers {
         handlers.on(LogCalls.ENTRIES, (site, ask) -> entries(ask));
         handlers.on(LogCalls.AWAIT_ENTRIES, (site, await) -> await(await));
         handlers.on(LogCalls.LOGGED_ROWS, (site, read) -> core.read(snapshot -> rows(snapshot, read)));
-        core.queue().afterEachSync(commit -> wake(waiter -> hasLoggedBeyond(waiter.since)));
+        handlers.on(LogCalls.WATCH, (site, watch) -> watch(watch));
+        handlers.on(LogCalls.TWINS, (site, ask) -> core.read(snapshot -> new TwinFinder(snapshot, ask).find()));
+        core.queue().afterEachSync(commit -> wake(waiter -> waiter.isNews.test(commit)));
     }
 
     void close() {
@@ -53,16 +56,32 @@ final class LogAnswers {
     }
 
     private CompletableFuture<Call.Nothing> await(LogCalls.AwaitEntries await) {
-        if (hasLoggedBeyond(await.since())) {
-            return completedFuture(Call.NOTHING);
-        }
+        return hasLoggedBeyond(await.since())
+                ? completedFuture(Call.NOTHING)
+                : waitFor(commit -> hasLoggedBeyond(await.since()), await.patience()).woken;
+    }
+
+    /** It begins to wait before it reads, or an entry that came in between would wake nobody. */
+    private CompletableFuture<LogCalls.Entries> watch(LogCalls.Watch watch) {
+        String prefix = watch.tablePrefix();
+        Waiter waiter =
+                waitFor(commit -> commit.hasEntryOf(shard -> EntryReader.isWanted(shard, prefix)), watch.patience());
+        return entries(new LogCalls.AskEntries(watch.since(), prefix, 1))
+                .thenCompose(first -> first.isQuiet()
+                        ? waiter.woken.thenCompose(woken -> entries(
+                                new LogCalls.AskEntries(watch.since().raise(first.reached()), prefix, 1)))
+                        : completedFuture(first))
+                .whenComplete((entries, failure) -> waiting.remove(waiter));
+    }
+
+    private Waiter waitFor(Predicate<Commit> isNews, Duration patience) {
         if (waiting.size() >= core.limits().coversAtOnce()) {
             throw new Unavailable("too many feeds wait for its log");
         }
-        Waiter waiter = new Waiter(await.since(), new CompletableFuture<>());
+        Waiter waiter = new Waiter(isNews, new CompletableFuture<>());
         waiting.add(waiter);
-        core.after(await.patience(), () -> wake(waiter));
-        return waiter.woken;
+        core.after(patience, () -> wake(waiter));
+        return waiter;
     }
 
     private void wake(Predicate<Waiter> isDue) {
