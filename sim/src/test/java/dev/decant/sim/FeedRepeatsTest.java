@@ -85,7 +85,8 @@ class FeedRepeatsTest extends FeedSite {
         List<FeedPage> pages = world.await(pagesOf(feed));
         pages.stream().filter(it -> it.changes().isEmpty()).forEach(it -> acknowledge(feed, it));
         int waiting = IntStream.range(0, SEGMENTS)
-                .filter(it -> pages.get(it).changes().isEmpty() && !pages.get(it).isCaughtUp())
+                .filter(it ->
+                        pages.get(it).changes().isEmpty() && !pages.get(it).isCaughtUp())
                 .findFirst()
                 .orElseThrow();
         world.runFor(ofMinutes(3));

@@ -2,7 +2,6 @@ package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.feeds.Feed;

@@ -163,8 +163,7 @@ final class ChangeReader {
             }
             Supplier<CompletableFuture<?>> probe = probeOf(shard, heads.get(0).key());
             return failing.requireMended(shard, probe)
-                    .thenCompose(mended -> tables.with(
-                                    shard.storage(), table -> readNews(table, shard, heads), true)
+                    .thenCompose(mended -> tables.with(shard.storage(), table -> readNews(table, shard, heads), true)
                             // A failed write that full disks cannot take must not hold up the entries before it.
                             .exceptionallyCompose(failure -> heads.size() > 1 && Reason.of(failure) == Reason.FULL
                                     ? completedFuture(false)

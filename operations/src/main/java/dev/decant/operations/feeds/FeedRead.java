@@ -1,11 +1,10 @@
 package dev.decant.operations.feeds;
 
-import dev.decant.protocol.Safeguard;
-import dev.decant.store.quorum.QuietGroups;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -13,6 +12,7 @@ import dev.decant.store.call.Answer;
 import dev.decant.store.call.LogCalls;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.quorum.GroupLogs;
+import dev.decant.store.quorum.QuietGroups;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -478,12 +478,12 @@ final class FeedRead {
         Optional<Throwable> failure =
                 cursors.stream().flatMap(it -> Stream.ofNullable(it.failure)).findFirst();
         boolean isEmpty = gathered.isEmpty();
-        boolean isLevel = isEmpty && isCaughtUp() && hasSaved && cursors.stream().noneMatch(it -> it.hasPutOff);
+        boolean isLevel =
+                isEmpty && isCaughtUp() && hasSaved && cursors.stream().noneMatch(it -> it.hasPutOff);
         boolean hasMore = !isEmpty && !due.isEmpty();
         return isEmpty && failure.isPresent()
                 ? failedFuture(failure.get())
-                : completedFuture(new FeedPage(
-                        gathered.take(), ackOf(it -> it.hasChanges), isLevel, hasMore));
+                : completedFuture(new FeedPage(gathered.take(), ackOf(it -> it.hasChanges), isLevel, hasMore));
     }
 
     private FeedAck ackOf(Predicate<Cursor> which) {

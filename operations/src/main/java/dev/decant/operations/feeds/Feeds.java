@@ -1,7 +1,5 @@
 package dev.decant.operations.feeds;
 
-import dev.decant.store.quorum.QuietGroups;
-import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -21,6 +19,7 @@ import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.quorum.GroupLogs;
+import dev.decant.store.quorum.QuietGroups;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What clients do with this site's feeds. Any of its servers takes any call, and keeps nothing between calls that matters. */
@@ -69,7 +69,7 @@ public final class Feeds {
                 documents,
                 logs,
                 new FailingShards(loop),
- new Repeats(client.quorums(), catalog, store, logs, limits.cachedTables()));
+                new Repeats(client.quorums(), catalog, store, logs, limits.cachedTables()));
     }
 
     /** It covers the writes that begin once this is done. A repeat changes nothing. */
@@ -149,8 +149,10 @@ public final class Feeds {
                 .thenCompose(asked -> leftLogs.read(
                         positions.stream().map(FeedPosition::group).sorted().toList()))
                 .thenApply(left -> Stream.concat(
-                        Stream.of(FeedMarks.ofNewFeed(loop.wallMicros())), positions.stream()
-                        .map(it -> it.raise(left.apply(it.group()).logged(), it.seat())))
+                                Stream.of(FeedMarks.ofNewFeed(loop.wallMicros())),
+                                positions.stream()
+                                        .map(it ->
+                                                it.raise(left.apply(it.group()).logged(), it.seat())))
                         .toList());
     }
 

@@ -94,8 +94,9 @@ final class Repeats {
             }
         };
         loop.after(PATIENCE, giveUp);
-        Async.detach(Async.bestEffort(
-                        new Inquiry(feed, scope, table, shard).run(view, suspects).thenAccept(verdict::complete))
+        Async.detach(Async.bestEffort(new Inquiry(feed, scope, table, shard)
+                        .run(view, suspects)
+                        .thenAccept(verdict::complete))
                 .thenRun(() -> verdict.complete(Verdict.NONE)));
         return verdict;
     }
@@ -204,7 +205,8 @@ final class Repeats {
                 return Async.done();
             }
             return positionIn(other.group())
-                    .thenCompose(at -> logs.twins(at.seat(), new LogCalls.AskTwins(other, at.of(other.storage()), heads)))
+                    .thenCompose(
+                            at -> logs.twins(at.seat(), new LogCalls.AskTwins(other, at.of(other.storage()), heads)))
                     .thenAccept(twins -> {
                         twins.passed()
                                 .forEach(it -> givenByStorage

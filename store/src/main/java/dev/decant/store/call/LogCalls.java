@@ -37,7 +37,10 @@ public final class LogCalls {
     private LogCalls() {}
 
     /** @param passed how far the feed has dealt with this shard's entries */
-    public record AskTwins(@Tag(1) Shard shard, @Tag(2) LogVector passed, @Tag(3) List<RowHead> heads) {}
+    public record AskTwins(
+            @Tag(1) Shard shard,
+            @Tag(2) LogVector passed,
+            @Tag(3) List<RowHead> heads) {}
 
     /**
      * Both name heads by their places in the request. A head that is in neither is not known to be logged here.
@@ -45,11 +48,15 @@ public final class LogCalls {
      * @param passed those that an entry within the vector covers
      * @param ahead those whose entries are yet to come, as far as the replica can tell
      */
-    public record Twins(@Tag(1) List<Integer> passed, @Tag(2) List<Integer> ahead) {
+    public record Twins(
+            @Tag(1) List<Integer> passed, @Tag(2) List<Integer> ahead) {
         public static final Twins NONE = new Twins(List.of(), List.of());
     }
 
-    public record Watch(@Tag(1) LogVector since, @Tag(2) String tablePrefix, @Tag(3) Duration patience) {}
+    public record Watch(
+            @Tag(1) LogVector since,
+            @Tag(2) String tablePrefix,
+            @Tag(3) Duration patience) {}
 
     /**
      * @param tablePrefix the entries of shards that are known to be another table's are passed over

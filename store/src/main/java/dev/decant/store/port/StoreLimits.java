@@ -231,7 +231,10 @@ public interface StoreLimits {
         return Duration.ofDays(14);
     }
 
-    /** The cap on one replica's logs. At some 60 bytes an entry, it holds seven days of 1,900 writes a second. */
+    /**
+     * The cap on one replica's logs. With keys of 20 bytes, an entry that has a sync to itself counts 188 bytes, so this holds seven days
+     * of 600 writes a second. Entries of one shard that share a sync count down to 62, which makes 1,800.
+     */
     default long logBytes() {
         return 64L << 30;
     }

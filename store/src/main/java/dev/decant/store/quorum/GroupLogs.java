@@ -1,6 +1,5 @@
 package dev.decant.store.quorum;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.Safeguard;
@@ -20,9 +19,7 @@ import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

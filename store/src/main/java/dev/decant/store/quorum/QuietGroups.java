@@ -49,7 +49,8 @@ public final class QuietGroups {
     /** By one replica, which may lag. */
     public CompletableFuture<Optional<LogVector>> glance(long group, int seat, LogVector since, String tablePrefix) {
         LogCalls.AskEntries ask = new LogCalls.AskEntries(since, tablePrefix, 1);
-        return reachedIfQuiet(askOne(group, seat, LogCalls.ENTRIES, ask, GLANCE_LASTS).thenApply(List::of));
+        return reachedIfQuiet(
+                askOne(group, seat, LogCalls.ENTRIES, ask, GLANCE_LASTS).thenApply(List::of));
     }
 
     /** By a quorum. Every acknowledged write is in the log of one of those, so a group that is quiet has none left to report. */
@@ -88,7 +89,8 @@ public final class QuietGroups {
                     .handle((answer, failure) -> Optional.empty());
         }
         LogCalls.Watch watch = new LogCalls.Watch(since, subject.tablePrefix, WATCH_LASTS);
-        return reachedIfQuiet(askOne(subject.group, seat, LogCalls.WATCH, watch, timeout).thenApply(List::of));
+        return reachedIfQuiet(
+                askOne(subject.group, seat, LogCalls.WATCH, watch, timeout).thenApply(List::of));
     }
 
     private <Q extends Record, A extends Record> CompletableFuture<Answer<A>> askOne(

@@ -1,6 +1,5 @@
 package dev.decant.store.replica;
 
-import java.util.function.Predicate;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

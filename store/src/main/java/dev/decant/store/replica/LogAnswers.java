@@ -1,6 +1,5 @@
 package dev.decant.store.replica;
 
-import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.port.Unavailable;
@@ -11,6 +10,7 @@ import dev.decant.store.call.Handlers;
 import dev.decant.store.call.LogCalls;
 import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.format.LogVector;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -68,8 +68,8 @@ final class LogAnswers {
                 waitFor(commit -> commit.hasEntryOf(shard -> EntryReader.isWanted(shard, prefix)), watch.patience());
         return entries(new LogCalls.AskEntries(watch.since(), prefix, 1))
                 .thenCompose(first -> first.isQuiet()
-                        ? waiter.woken.thenCompose(woken -> entries(
-                                new LogCalls.AskEntries(watch.since().raise(first.reached()), prefix, 1)))
+                        ? waiter.woken.thenCompose(woken ->
+                                entries(new LogCalls.AskEntries(watch.since().raise(first.reached()), prefix, 1)))
                         : completedFuture(first))
                 .whenComplete((entries, failure) -> waiting.remove(waiter));
     }
