@@ -47,6 +47,9 @@ public final class CertificateAuthority {
     /** A process's key, then its certificate. */
     static final String IDENTITY = "identity.pem";
 
+    /** Every process has it too, since nginx checks all servers of an upstream against one name. */
+    private static final String COMMON_NAME = "decant.internal";
+
     private static final String KEY = "ca.key";
     private static final String CERTIFICATE = "ca.crt";
     private static final String WHOLE_PEM = "(?s).*-----END .*";
@@ -151,7 +154,7 @@ public final class CertificateAuthority {
                         false,
                         new AuthorityKeyIdentifier(SubjectKeyIdentifier.fromExtensions(own.getExtensions())
                                 .getKeyIdentifier()))
-                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(new GeneralName(form, address)))
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(new GeneralName[] {new GeneralName(form, address), new GeneralName(GeneralName.dNSName, COMMON_NAME)}))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
         files.add(TRUSTED, Files.readString(certificateFile))
                 .add(IDENTITY, pem(new JcaPKCS8Generator(pair.getPrivate(), null)) + signed(draft, key));

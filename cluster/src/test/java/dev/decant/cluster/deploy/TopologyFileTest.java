@@ -83,6 +83,19 @@ class TopologyFileTest {
                 .hasMessageContaining("not listed under buckets");
     }
 
+    @Test
+    void anEmptyFileAndAnInvisibleCharacterAreNamed(@TempDir Path dir) throws IOException {
+        Path file = dir.resolve("topology.yaml");
+
+        assertThatThrownBy(() -> TopologyFile.read(Files.writeString(file, "# soon\n")))
+                .hasMessageContaining("it is empty");
+        assertThatThrownBy(() -> TopologyFile.read(Files.writeString(file, ALIASED.replace("Ring: ", "Ring:\u00a0"))))
+                .hasMessageContaining("line 3 has the character U+00A0 (NO-BREAK SPACE)");
+        assertThat(TopologyFile.read(Files.writeString(file, "\ufeff# a\u00a0comment\n" + ALIASED))
+                        .name())
+                .isEqualTo("test");
+    }
+
     private static final String ALIASED = """
             name: test
             placements: {hot: main}

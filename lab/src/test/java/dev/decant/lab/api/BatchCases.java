@@ -80,6 +80,23 @@ abstract class BatchCases {
     }
 
     @Test
+    void theRefusalAndThePlanNameADeletedTableThatAPlacementRetains() {
+        api.put("/v1/placements/cellar", "{'ring':'hot','profile':'cold'}").expect(202);
+        api.put("/v1/tables/bygone", "{'placement':'cellar','shards':1}").expect(202);
+        await(() -> api.get("/v1/tables/bygone").json(), it -> it.hasNonNull("primary"));
+        api.delete("/v1/tables/bygone?retain=10s").expect(202);
+
+        assertThat(api.delete("/v1/placements/cellar").expect(409).get("detail").asText())
+                .contains("deleted table bygone");
+        assertThat(api.post("/v1/plans", "{'kind':'drain','placement':'cellar'}")
+                        .expect(200)
+                        .get("plan")
+                        .asText())
+                .contains("deleted table bygone");
+        await(() -> api.delete("/v1/placements/cellar").status(), it -> it == 202);
+    }
+
+    @Test
     void aPolicyArchivesWhatIsIdleAndNotPinned() {
         List.of("stale:a", "stale:b").forEach(name -> sites.create(name, 1));
         assertThat(sites.last()

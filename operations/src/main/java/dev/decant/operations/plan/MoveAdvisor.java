@@ -217,6 +217,10 @@ public final class MoveAdvisor {
         for (Table table : largestFirst(it -> placementOf(it).isCalled(name))) {
             proposeAny(table, targets, "from " + name, MoveReason.misplaced(table.primary()));
         }
+        survey.placements().stream()
+                .filter(it -> it.isCalled(name))
+                .flatMap(it -> survey.deletedTablesIn(it.name()).stream())
+                .forEach(it -> proposal.note(name + " cannot be removed yet: " + it));
         return proposal;
     }
 

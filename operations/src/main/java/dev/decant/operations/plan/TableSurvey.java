@@ -1,5 +1,7 @@
 package dev.decant.operations.plan;
 
+import java.util.stream.Collectors;
+import java.util.SortedSet;
 import dev.decant.mover.config.Placement;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Capacity.Disk;
@@ -19,6 +21,7 @@ import java.util.Optional;
  * @param seatings by placement, for those whose machines can differ
  * @param lost the placements whose sites are all retired
  * @param silentSites those whose servers are not heard from, and may be using any table
+ * @param retainedDeleted by placement, the names of the deleted tables that it still holds
  */
 public record TableSurvey(
         List<Table> tables,
@@ -27,7 +30,10 @@ public record TableSurvey(
         Map<String, Integer> storages,
         Map<String, Seating> seatings,
         List<String> lost,
-        List<String> silentSites) {
+        List<String> silentSites,
+        Map<String, SortedSet<String>> retainedDeleted) {
+    private static final int NAMES_SHOWN = 10;
+
     public TableSurvey(
             List<Table> tables,
             List<Placement> placements,
@@ -35,7 +41,7 @@ public record TableSurvey(
             Map<String, Integer> storages,
             Map<String, Seating> seatings,
             List<String> lost) {
-        this(tables, placements, disks, storages, seatings, lost, List.of());
+        this(tables, placements, disks, storages, seatings, lost, List.of(), Map.of());
     }
 
     /**
@@ -71,6 +77,16 @@ public record TableSurvey(
         return tables.stream()
                 .filter(table -> table.primary().placement().equals(placement))
                 .toList();
+    }
+
+    /** For an operator who wants to remove the placement. No listing of tables shows these, and no move takes them away. */
+    Optional<String> deletedTablesIn(String placement) {
+        return Optional.ofNullable(retainedDeleted.get(placement))
+                .map(names -> "it keeps the deleted "
+                        + (names.size() == 1 ? "table " : "tables ")
+                        + names.stream().limit(NAMES_SHOWN).collect(Collectors.joining(", "))
+                        + (names.size() > NAMES_SHOWN ? " and " + (names.size() - NAMES_SHOWN) + " more" : "")
+                        + " until the retention ends, which `decant table deleted NAME` shows");
     }
 
     public long bytesIn(String placement) {

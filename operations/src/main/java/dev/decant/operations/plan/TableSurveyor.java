@@ -1,5 +1,7 @@
 package dev.decant.operations.plan;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.mover.capacity.StorageSizer;
@@ -48,7 +50,7 @@ public final class TableSurveyor {
     static final int PAGES_A_READ = 4;
 
     /** What a survey has found so far. */
-    private record Findings(List<Unmeasured> tables, Map<String, Integer> storages) {}
+    private record Findings(List<Unmeasured> tables, Map<String, Integer> storages, Map<String, SortedSet<String>> deleted) {}
 
     /** @param latest its last order that operators see, with when that was given */
     private record Unmeasured(
@@ -162,7 +164,7 @@ public final class TableSurveyor {
         CompletableFuture<Readings> used = usage.traffic()
                 .thenCompose(traffic -> usage.lastUses()
                         .thenCombine(pins.all(), (uses, pinned) -> new Readings(traffic, uses, pinned)));
-        Findings found = new Findings(new ArrayList<>(), new HashMap<>());
+        Findings found = new Findings(new ArrayList<>(), new HashMap<>(), new HashMap<>());
         return all(CatalogIndexes.DIRECTORY)
                 .thenCompose(listed -> summaries.thenCompose(atRest -> find(
                         found,
@@ -182,7 +184,7 @@ public final class TableSurveyor {
                                 found.storages,
                                 seated,
                                 lostPlacements(),
-                                used.join().traffic().silentSites())));
+                                used.join().traffic().silentSites(), found.deleted)));
     }
 
     private List<String> lostPlacements() {
@@ -239,6 +241,12 @@ public final class TableSurveyor {
         facts.driven().stream()
                 .flatMap(incarnation -> incarnation.storages(settings.sites()).stream())
                 .forEach(it -> found.storages.merge(it.placement(), 1, Integer::sum));
+        facts.driven().stream()
+                .filter(TableIncarnation::isDeleted)
+                .flatMap(incarnation -> incarnation.storages(settings.sites()).stream())
+                .forEach(it -> found.deleted
+                        .computeIfAbsent(it.placement(), first -> new TreeSet<>())
+                        .add(facts.table()));
         TableIncarnation incarnation =
                 facts.current().filter(it -> it.primary().isPresent()).orElse(null);
         if (incarnation == null) {

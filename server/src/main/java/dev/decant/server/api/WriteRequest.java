@@ -68,6 +68,11 @@ public record WriteRequest(Change.Kind kind, Condition condition, byte[] text, O
         if (header.equals(ANY)) {
             return ANY;
         }
+        if (header.startsWith("W/")) {
+            throw Problem.invalid(
+                    "unsupported-condition",
+                    "If-Match takes no weak ETag. A proxy has put W/ before it, as nginx does when it compresses an answer: turn that off, or leave out the W/");
+        }
         if (header.length() < 2 || !header.startsWith("\"") || !header.endsWith("\"") || header.equals("\"*\"")) {
             throw notOneVersion();
         }
