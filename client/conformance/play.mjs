@@ -87,7 +87,7 @@ function checkRequests({ call, sends = [], neverSends, withoutDigests }, seen, w
       .filter((it) => it.kind === kind)
       .flatMap(({ path, ops }) =>
         ops
-          ? ops.filter(({ op }) => op !== "get").map((op) => op[name])
+          ? ops.filter(({ op }) => op !== "get" && op !== "backfill").map((op) => op[name])
           : [new URLSearchParams(path.split("?")[1]).get(name)],
       );
   const reservations = parameters("write", "reservation");

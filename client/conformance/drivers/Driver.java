@@ -165,10 +165,10 @@ record Driver(DecantClient decant, int attempts) {
 
     private static Object outcome(Op op, Op.Result it) {
         if (it.succeeded()) {
-            return success(it.version(), it.json());
+            return it.skipped() ? Map.of("skipped", true) : success(it.version(), it.json());
         }
         if (it.status() >= 500) {
-            return silence(it.isPending(), it.retry() == null || it.retry().reservation() != null);
+            return silence(it.isPending(), op.op().equals("backfill") || it.retry() == null || it.retry().reservation() != null);
         }
         return op.op().equals("get") && it.code().equals("document-not-found") ? null : refusal(it.code(), it.status(), it.home());
     }

@@ -26,6 +26,8 @@ def op(table: str, it: Json) -> Op:
             return Op.put(table, it["key"], it["doc"], **put_options(it))
         case "patch":
             return Op.patch(table, it["key"], it["doc"], if_match=it.get("ifMatch"))
+        case "backfill":
+            return Op.backfill(table, it["key"], it["doc"])
         case _:
             return Op.delete(table, it["key"], if_match=it.get("ifMatch"))
 
@@ -41,6 +43,8 @@ def failure(error: DecantError) -> Json:
 
 
 def result(it: Result) -> Json | None:
+    if it.skipped:
+        return {"skipped": True}
     if it.error:
         return failure(it.error)
     if it.version is None:

@@ -36,7 +36,8 @@ function failure(error: unknown): Json {
   return { unanswered: error.isPending ? "pending" : error.mayTakeEffect ? "may take effect" : "nothing changed" };
 }
 
-function result({ error, version, doc }: Result): Json | null {
+function result({ error, version, doc, skipped }: Result): Json | null {
+  if (skipped) return { skipped };
   return error ? failure(error) : version ? { version, doc } : null;
 }
 

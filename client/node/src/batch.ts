@@ -11,6 +11,8 @@ export interface Result {
   version?: string;
   doc?: Json;
   error?: Refused | Unanswered;
+  /** Whether a backfill found another document or a deletion. */
+  skipped?: boolean;
 }
 
 interface Entry extends Problem {
@@ -18,6 +20,7 @@ interface Entry extends Problem {
   version?: string;
   doc?: Json;
   reservation?: string;
+  skipped?: boolean;
 }
 
 /** An op on its way, with the last that was heard of it. */
@@ -37,7 +40,9 @@ export async function runBatch(transport: Transport, ops: readonly Op[]): Promis
     for (const step of writes.filter(({ name }) => unsettled.has(name))) {
       step.error = new Unanswered("not sent, as an earlier write of its key went unanswered");
     }
-    await settle(transport, writes.filter(isWell), ({ op }) => reservationFor(op, digestOf(op)), false);
+    // All tries of a backfill are one write anyway.
+    const reserving = writes.filter(isWell).filter(({ op }) => op.op !== "backfill");
+    await settle(transport, reserving, ({ op }) => reservationFor(op, digestOf(op)), false);
     const withoutDigests = writes.filter(({ error }) => refusesDigests(error));
     await settle(transport, withoutDigests, ({ op }) => reservationFor(op), false);
     await settle(transport, stage.filter(isWell), ({ op, answer }) => entryFor(op, answer?.reservation), true);
@@ -100,6 +105,6 @@ function entryFor({ op, table, tableId, key, ifMatch, ifAbsent, ttlMs, body }: S
 }
 
 function resultOf({ op, answer, error }: Step): Result {
-  if (error === undefined) return { version: answer?.version, doc: answer?.doc };
+  if (error === undefined) return { version: answer?.version, doc: answer?.doc, skipped: answer?.skipped };
   return op.op === "get" && isRefusedAs(error, "document-not-found") ? {} : { error };
 }

@@ -21,8 +21,11 @@ export type Write =
   | ({ op: "patch"; doc: object } & Condition)
   | ({ op: "delete" } & Condition);
 
+/** Stores a document unless its key has one or a deletion, and loses to every other write, whenever that is made. */
+export type Backfill = { op: "backfill"; doc: object };
+
 /** One step of a batch. With `tableId`, it is for that table and no later one of its name. */
-export type Op = ({ op: "get" } | Write) & { table: string; tableId?: string; key: string };
+export type Op = ({ op: "get" } | Write | Backfill) & { table: string; tableId?: string; key: string };
 
 /** An op whose document is text, so that all tries send the same, whatever the caller does to its object meanwhile. */
 export interface Sealed extends PutOptions {
@@ -34,7 +37,7 @@ export interface Sealed extends PutOptions {
 }
 
 export function seal(op: Op): Sealed {
-  return { ...op, body: op.op === "put" || op.op === "patch" ? encode(op.doc) : undefined };
+  return { ...op, body: op.op === "get" || op.op === "delete" ? undefined : encode(op.doc) };
 }
 
 /** Binds a reservation to this write, so that the server refuses it for any other. */

@@ -13,11 +13,15 @@ from ._transport import Transport, back_off
 
 @dataclass(frozen=True)
 class Result:
-    """The `error` that the single call would have raised, or else its answer. A get of nothing has no version."""
+    """The `error` that the single call would have raised, or else its answer. A get of nothing has no version.
+
+    A backfill is `skipped` if it found another document or a deletion.
+    """
 
     version: str | None = None
     doc: Json | None = None
     error: DecantError | None = None
+    skipped: bool = False
 
 
 def run(transport: Transport, ops: Sequence[Op]) -> list[Result]:
@@ -51,7 +55,9 @@ def _stages(ops: Sequence[Op]) -> list[dict[int, Op]]:
 
 def _run_stage(transport: Transport, ops: dict[int, Op]) -> dict[int, Json | DecantError]:
     writes = {at: op for at, op in ops.items() if op.kind != "get"}
-    answers = _settle(transport, {at: _reserve(op, digest(op)) for at, op in writes.items()}, set())
+    # All tries of a backfill are one write anyway.
+    reserves = {at: _reserve(op, digest(op)) for at, op in writes.items() if op.kind != "backfill"}
+    answers = _settle(transport, reserves, set())
     bare = [at for at, it in answers.items() if isinstance(it, DecantError) and refuses_digests(it.code)]
     answers |= _settle(transport, {at: _reserve(ops[at], None) for at in bare}, set())
     entries = {}
@@ -106,5 +112,5 @@ def _fields(op: Op, more: dict[str, str | None]) -> bytes:
 
 def _result(op: Op, answer: Json | DecantError) -> Result:
     if not isinstance(answer, DecantError):
-        return Result(answer["version"], answer.get("doc"))
+        return Result(answer["version"], answer.get("doc"), skipped=answer.get("skipped", False))
     return Result() if op.kind == "get" and answer.code == "document-not-found" else Result(error=answer)

@@ -11,9 +11,9 @@ from ._request import milliseconds
 
 @dataclass(frozen=True)
 class Op:
-    """One step of a batch. Make it with `get`, `put`, `patch` or `delete`, whose options are those of `Documents`."""
+    """One step of a batch. Make it with one of the static methods, whose options are those of `Documents`."""
 
-    kind: Literal["get", "put", "patch", "delete"]
+    kind: Literal["get", "put", "patch", "delete", "backfill"]
     table: str
     key: str
     body: bytes | None = None
@@ -45,6 +45,11 @@ class Op:
     @staticmethod
     def delete(table: str, key: str, *, if_match: str | None = None) -> "Op":
         return Op("delete", table, key, None, if_match)
+
+    @staticmethod
+    def backfill(table: str, key: str, doc: Json) -> "Op":
+        """Stores a document unless its key has one or a deletion, and loses to every other write, whenever that is."""
+        return Op("backfill", table, key, encode(doc))
 
     def only_in(self, table_id: str | None) -> "Op":
         """The same op, for the table with this id and no later one of its name."""

@@ -167,7 +167,7 @@ paths:
       tags: [Documents]
       operationId: executeOps
       summary: Get, put, patch and delete many documents
-      description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put, patch, delete or reserve takes a writer. Reservations for one key rise in the order of their ops. A restore takes an operator, and stores a document with the version that it had, unless its key has a greater one, or that one with another text. While the site has a backlog of writes that the other sites have yet to get, batches of 100 writes or more are slowed, or refused with 429. So are the smaller batches of a token that sends one server over 1,000 writes or 4 MB a second.
+      description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put, patch, delete, backfill or reserve takes a writer. Reservations for one key rise in the order of their ops. A restore takes an operator, and stores a document with the version that it had, unless its key has a greater one, or that one with another text. While the site has a backlog of writes that the other sites have yet to get, batches of 100 writes or more are slowed, or refused with 429. So are the smaller batches of a token that sends one server over 1,000 writes or 4 MB a second.
       x-role: reader
       parameters:
         - {name: oversize, in: query, description: "The body may have 32 MiB, to restore a row that several sites have patched. It takes an operator.", schema: {type: boolean, default: false}}
@@ -187,13 +187,13 @@ paths:
                     type: object
                     required: [op, table, key]
                     properties:
-                      op: {enum: [get, put, patch, delete, reserve, restore, put-oversize], description: "`put-oversize` is a put of up to 16 MiB, for an exported document that the patches of several sites have taken past 1 MiB. It takes an operator."}
+                      op: {enum: [get, put, patch, delete, reserve, backfill, restore, put-oversize, backfill-oversize], description: "`backfill` stores a document unless its key has one or a deletion, and loses to every other write, in any site and at any time. It needs no reservation, and takes no condition or ttl. A table that has begun a collection gives it 410. The two `-oversize` ops take up to 16 MiB, for an exported document that the patches of several sites have taken past 1 MiB. They take an operator."}
                       table: {type: string}
                       tableId: {$ref: "#/components/schemas/TableId"}
                       key: {type: string}
-                      doc: {oneOf: [{$ref: "#/components/schemas/Document"}, {type: string}], description: "An object for a put or patch. For a restore, a string as an `exact` scan gave it."}
+                      doc: {oneOf: [{$ref: "#/components/schemas/Document"}, {type: string}], description: "An object for a put, patch or backfill. For a restore, a string as an `exact` scan gave it."}
                       version: {$ref: "#/components/schemas/Version", description: Only for a restore.}
-                      reservation: {$ref: "#/components/schemas/Reservation", description: "For a put, patch or delete, with `reserved`."}
+                      reservation: {$ref: "#/components/schemas/Reservation", description: "For a put, patch or delete, with `reserved`. A backfill may have one, as for a put."}
                       digest: {$ref: "#/components/schemas/WriteDigest", description: Only for a reserve.}
                       ifMatch: {type: string, description: "As `If-Match`, but a bare version, or `*`."}
                       ifNoneMatch: {enum: ["*"], description: Only for a put.}
@@ -222,6 +222,7 @@ paths:
                         code: {$ref: "#/components/schemas/Code"}
                         detail: {type: string}
                         home: {type: string, description: Only with `not-home`.}
+                        skipped: {type: boolean, description: "True if a backfill found another document or a deletion. No document has its `version` then."}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
@@ -2104,6 +2105,7 @@ components:
         - {const: token-exists, title: "409", description: A valid token has that name.}
         - {const: too-many-tokens, title: "409", description: "There are 4,096 valid ones already."}
         - {const: version-forgotten, title: "410", description: "The key is absent, and nothing can tell any more whether the write that `atLeast` names was deleted and collected, or lost with a site or its disks."}
+        - {const: deletions-collected, title: "410", description: "The table has begun to collect its deletions, so it takes no backfill."}
         - {const: reservation-expired, title: "410", description: Nobody remembers any more whether an earlier try took effect.}
         - {const: condition-failed, title: "412", description: The document is not as `If-Match` or `If-None-Match` says.}
         - {const: document-too-large, title: "413", description: It is over 1 MiB.}

@@ -1,5 +1,6 @@
 package dev.decant.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -52,9 +53,24 @@ public record Op(
 
     /** Like {@link #put}, also of a document that the patches of several sites have taken past 1 MiB. That takes an operator. */
     public static Op putExported(String table, @Nullable String key, String json) {
-        boolean isOversize =
-                json.length() > Json.DOCUMENT_BYTES / 3 && json.getBytes(UTF_8).length > Json.DOCUMENT_BYTES;
-        return new Op(isOversize ? "put-oversize" : "put", table, null, key, null, json, null);
+        return new Op(isOversize(json) ? "put-oversize" : "put", table, null, key, null, json, null);
+    }
+
+    /**
+     * Stores a document unless its key has one or a deletion, and loses to every other write, whenever and wherever that is made. It is
+     * safe to repeat. A table that has begun to collect its deletions refuses it with 410.
+     */
+    public static Op backfill(String table, @Nullable String key, String json) {
+        return new Op("backfill", table, null, key, null, json, null);
+    }
+
+    /** Is to {@link #backfill} what {@link #putExported} is to {@link #put}. */
+    public static Op backfillExported(String table, @Nullable String key, String json) {
+        return new Op(isOversize(json) ? "backfill-oversize" : "backfill", table, null, key, null, json, null);
+    }
+
+    private static boolean isOversize(String json) {
+        return json.length() > Json.DOCUMENT_BYTES / 3 && json.getBytes(UTF_8).length > Json.DOCUMENT_BYTES;
     }
 
     /** Merges a JSON object into the document (RFC 7396). */
@@ -161,6 +177,7 @@ public record Op(
         return op.equals("get");
     }
 
+    /** Whether it needs a reservation to be repeated, which a restore and a backfill do not. */
     boolean isWrite() {
         return op.equals("put") || op.equals("put-oversize") || op.equals("delete") || op.equals("patch");
     }
@@ -181,6 +198,7 @@ public record Op(
      * @param retry after a failure, the op to send so that both tries are one write. Null if there is no such op, as
      *     the write had no reservation and may yet land, or would now undo a later write of its key in the batch
      * @param home with the code {@code not-home}, the site to which the op must go. Otherwise null
+     * @param skipped whether a backfill found another document or a deletion. No document has its version then
      */
     public record Result(
             int status,
@@ -192,14 +210,15 @@ public record Op(
             String json,
 
             @Nullable Op retry,
-            @Nullable String home) {
+            @Nullable String home,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean skipped) {
         @SuppressWarnings("NullAway") // as where the answer leaves them out
         static Result failed(int status, String code, String detail, @Nullable Op retry) {
-            return new Result(status, code, detail, null, null, retry, null);
+            return new Result(status, code, detail, null, null, retry, null, false);
         }
 
         Result withRetry(@Nullable Op other) {
-            return new Result(status, code, detail, version, json, other, home);
+            return new Result(status, code, detail, version, json, other, home, skipped);
         }
 
         /** As {@link DecantException.Unanswered#isPending}. */

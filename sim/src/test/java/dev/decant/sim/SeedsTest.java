@@ -60,6 +60,14 @@ class SeedsTest {
         assertThat(summary.paths().get("restore-checked")).isGreaterThan(100);
     }
 
+    @Test
+    @Tag("slow")
+    void noBackfillReplacesWhatAClientHasWritten() throws Exception {
+        assertThat(run(new Seeds(Run.FIRST_WITH_BACKFILLS, Run.FIRST_WITH_BACKFILLS + 11))
+                        .failures())
+                .isEmpty();
+    }
+
     /** There, identity hashes and the order of {@code Set.of} differ, and one thread takes the seeds in turn. */
     @Test
     @Tag("slow")

@@ -1,5 +1,6 @@
 package dev.decant.protocol.rounds;
 
+import dev.decant.protocol.row.Backfill;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.Amendments.Deadline;
@@ -103,7 +104,7 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
     }
 
     private Effect patched(Row row, Moment now) {
-        Amendments old = row.amendments();
+        Amendments old = Backfill.underPatch(row);
         // Above every site's, or this patch could lose a field to one that it has seen.
         long micros = above(
                 Safeguard.PATCH_ABOVE_ALL_SITES.holds()

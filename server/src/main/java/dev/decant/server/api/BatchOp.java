@@ -44,6 +44,8 @@ record BatchOp(
     /** A put of what an export has, and no writer could have put. */
     private static final String PUT_OVERSIZE = "put-oversize";
 
+    private static final String BACKFILL_OVERSIZE = "backfill-oversize";
+
     private static final int LONGEST_NAME_BYTES = 6 * InputValidation.KEY_BYTES + 2;
 
     private static final List<String> FIELDS = List.of(
@@ -66,6 +68,7 @@ record BatchOp(
         PUT,
         DELETE,
         PATCH,
+        BACKFILL,
         RESTORE,
         RESERVE
     }
@@ -186,16 +189,18 @@ record BatchOp(
                         case "put", PUT_OVERSIZE -> Kind.PUT;
                         case "delete" -> Kind.DELETE;
                         case "patch" -> Kind.PATCH;
+                        case "backfill", BACKFILL_OVERSIZE -> Kind.BACKFILL;
                         case "restore" -> Kind.RESTORE;
                         case "reserve" -> Kind.RESERVE;
                         default ->
                             throw Problem.invalid(
-                                    "invalid-op", "\"op\" must be get, put, patch, delete, reserve or restore");
+                                    "invalid-op", "\"op\" must be get, put, patch, delete, backfill, reserve or restore");
                     };
             boolean restores = kind == Kind.RESTORE;
-            boolean hasText = kind == Kind.PUT || kind == Kind.PATCH;
+            boolean backfills = kind == Kind.BACKFILL;
+            boolean hasText = kind == Kind.PUT || kind == Kind.PATCH || backfills;
             boolean writes = hasText || kind == Kind.DELETE;
-            if ((!writes && (ifMatch != null || ifNoneMatch != null || ttl != null))
+            if (((!writes || backfills) && (ifMatch != null || ifNoneMatch != null || ttl != null))
                     || (cell != null && !restores)
                     || (digest != null && kind != Kind.RESERVE)
                     || (atLeast != null && kind != Kind.GET)) {
@@ -206,14 +211,15 @@ record BatchOp(
             if (hasOtherField || (doc != null && !hasText && !restores) || (version != null) != restores) {
                 throw Problem.invalid(
                         "invalid-op",
-                        "give op, table, key and perhaps tableId, each once; doc too for a put or patch; doc and version for a restore");
+                        "give op, table, key and perhaps tableId, each once; doc too for a put, patch or backfill; doc and version for a restore");
             }
-            if ((reservation != null) != (reserved && writes)) {
+            // All tries of a backfill are one write anyway, so it may go without.
+            if (reservation != null ? !(reserved && writes) : reserved && writes && !backfills) {
                 throw Problem.invalid(
                         "invalid-op",
                         "with reserved=true give each put, patch and delete a reservation; otherwise give none");
             }
-            boolean isOversize = op.equals(PUT_OVERSIZE);
+            boolean isOversize = op.equals(PUT_OVERSIZE) || op.equals(BACKFILL_OVERSIZE);
             call.require(restores || isOversize ? Role.OPERATOR : kind == Kind.GET ? Role.READER : Role.WRITER);
             TableRef named = InputValidation.table(call.table(table), Optional.ofNullable(tableId));
             Key checked = InputValidation.key(key);
@@ -223,7 +229,7 @@ record BatchOp(
                     checked,
                     writes
                             ? WriteRequest.of(
-                                    Change.Kind.valueOf(kind.name()),
+                                    backfills ? Change.Kind.PUT : Change.Kind.valueOf(kind.name()),
                                     hasText
                                             ? InputValidation.document(
                                                             doc,

@@ -72,6 +72,7 @@ final class BatchOpExecutor {
     private final Map<Name, NavigableSet<Integer>> reservedWrites = new HashMap<>();
 
     private Optional<CompletableFuture<Void>> digestsTaken = Optional.empty();
+    private Optional<CompletableFuture<Void>> backfillsTaken = Optional.empty();
     private int written;
     private int gets = FIRST_GETS;
     private long bytesRead;
@@ -86,7 +87,7 @@ final class BatchOpExecutor {
         this.began = loop.nanos();
         for (int position = 0; position < ops.size(); position++) {
             BatchOp op = ops.get(position);
-            if (op.reservation() != null && !op.isRound()) {
+            if (op.reservation() != null && !op.isRound() && op.kind() != BatchOp.Kind.BACKFILL) {
                 reservedWrites
                         .computeIfAbsent(Name.of(op), first -> new TreeSet<>())
                         .add(position);
@@ -167,6 +168,7 @@ final class BatchOpExecutor {
                         get(op).thenCompose(row -> requireBeforeNextWrite(position, row))
                                 .thenCompose(row -> read(row, itsTurn));
                     case PUT, PATCH, DELETE, RESTORE -> write(op);
+                    case BACKFILL -> backfill(op);
                     case RESERVE -> reserve(op);
                 })
                 .whenComplete((result, failure) -> {
@@ -225,6 +227,18 @@ final class BatchOpExecutor {
                             : writes.write(op.table(), op.key(), op.write(), op.reservation(), call.caller(), order));
                 })
                 .thenApply(BatchOpExecutor::stored);
+    }
+
+    /** It waits for no earlier write of its key, as it loses to those whenever they land. */
+    private CompletableFuture<Result> backfill(BatchOp op) {
+        backfillsTaken = backfillsTaken.or(() -> Optional.of(documents.backfills().requireLevel()));
+        return backfillsTaken
+                .orElseThrow()
+                .thenCompose(taken -> writes.backfill(op.table(), op.key(), op.write(), op.reservation(), call.caller()))
+                .thenApply(it -> new Result(200, json -> {
+                    json.addVersion(it.version().toString());
+                    json.add(it.isSkipped() ? ",\"skipped\":true" : "");
+                }));
     }
 
     /** Above the batch's earlier reservations for the key, so that their writes apply in order. */

@@ -1,5 +1,6 @@
 package dev.decant.server.api;
 
+import dev.decant.protocol.documents.Backfills;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -127,6 +128,15 @@ public record DocumentWrites(
             ruling.root().ifPresent(order::reached);
             return ruling.answer();
         });
+    }
+
+    /** A reservation is checked as a put's, and keeps the backfill to the table that it was taken for. */
+    CompletableFuture<Backfills.Outcome> backfill(
+            TableRef table, Key key, WriteRequest put, @Nullable String reservation, Caller caller) {
+        return (reservation == null
+                        ? completedFuture(table)
+                        : open(reservation, table, key, put).thenApply(it -> it.reservation.table()))
+                .thenCompose(it -> documents.backfills().backfill(it, key, put.text(), caller::isConnected));
     }
 
     /** That which a plain write gets with this reservation. */

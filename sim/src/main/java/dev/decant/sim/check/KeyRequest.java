@@ -17,7 +17,9 @@ public final class KeyRequest {
         GET,
         PUT,
         DELETE,
-        PATCH
+        PATCH,
+        /** One that is skipped counts as {@code CONDITION_FAILED}. */
+        BACKFILL
     }
 
     public enum Status {
@@ -81,7 +83,7 @@ public final class KeyRequest {
     /** The body to send. */
     public String text() {
         return switch (wish.verb) {
-            case PUT -> "{\"id\":" + id + "}";
+            case PUT, BACKFILL -> "{\"id\":" + id + "}";
             case PATCH -> "{\"s%d\":{\"p%d\":1},\"last\":%d}".formatted(site, id, id);
             case GET, DELETE -> "";
         };
@@ -126,6 +128,10 @@ public final class KeyRequest {
 
     boolean is(Verb verb) {
         return wish.verb == verb;
+    }
+
+    boolean makesDocument() {
+        return is(Verb.PUT) || is(Verb.BACKFILL);
     }
 
     boolean isConditional() {

@@ -71,6 +71,7 @@ public final class RoundHistory {
             if (it.isOk()) {
                 checkOrder(it, before);
                 checkWinner(it, inSite, before);
+                checkBackfill(it, before);
                 if (it.is(Verb.GET) && it.ended < textsUntil) {
                     require(
                             documents
@@ -88,6 +89,25 @@ public final class RoundHistory {
         }
         all.stream().filter(it -> it.pendingSince != Long.MAX_VALUE).forEach(it -> checkPending(it, answered, bases));
         return answered.size();
+    }
+
+    /**
+     * A backfill replaces nothing that a client has written. This goes by the texts, as the versions would be in order even if it did.
+     * The sites end alike, and each is read then, so this covers the writes of other sites too.
+     */
+    private void checkBackfill(KeyRequest it, List<KeyRequest> before) {
+        boolean showsBackfill = it.is(Verb.GET) && named(BASE, it).stream().anyMatch(base -> base.is(Verb.BACKFILL));
+        for (KeyRequest earlier : before) {
+            require(!it.is(Verb.BACKFILL), it, "it was not skipped after %s", earlier);
+            require(
+                    !showsBackfill
+                            || earlier.is(Verb.BACKFILL)
+                            || named(BASE, earlier).stream().anyMatch(base -> base.is(Verb.BACKFILL))
+                            || named(PATCH, it).stream().anyMatch(patch -> patch.id == earlier.id),
+                    it,
+                    "a backfill has replaced %s",
+                    earlier);
+        }
     }
 
     /** A later write of its site that has a lesser root is undone when this one lands. */
@@ -213,7 +233,9 @@ public final class RoundHistory {
         List<KeyRequest> replaced = Stream.concat(
                         before.stream(),
                         inSite.stream()
+                                // A backfill yields to every write that it races, and to its condition.
                                 .filter(other -> !other.is(Verb.GET)
+                                        && !other.is(Verb.BACKFILL)
                                         && other.id != it.id
                                         && it.shown().covers(other.shown())))
                 .toList();
@@ -228,7 +250,9 @@ public final class RoundHistory {
     }
 
     private void checkRefusal(KeyRequest it, List<KeyRequest> before) {
-        if (it.expected().isPresent()) {
+        if (it.is(Verb.BACKFILL)) {
+            require(writesBegunBefore(it).findAny().isPresent(), it, "nobody can have written the key");
+        } else if (it.expected().isPresent()) {
             DocumentVersion expected = it.expected().get();
             boolean wasThere = latest(before)
                     .filter(last -> !last.is(Verb.DELETE) && last.shown().equals(expected))
@@ -262,7 +286,7 @@ public final class RoundHistory {
         Stream<KeyRequest> since =
                 last.map(marker -> newerThan(marker.shown(), it)).orElseGet(() -> writesBegunBefore(it));
         require(
-                last.filter(known -> !known.is(Verb.DELETE)).isPresent() || since.anyMatch(other -> other.is(Verb.PUT)),
+                last.filter(known -> !known.is(Verb.DELETE)).isPresent() || since.anyMatch(KeyRequest::makesDocument),
                 it,
                 "it found a document that nobody can have put");
     }
@@ -270,12 +294,14 @@ public final class RoundHistory {
     private void checkContent(KeyRequest read, Map<KeyRequest, List<Version>> bases) {
         List<KeyRequest> patches = named(PATCH, read);
         List<KeyRequest> base = named(BASE, read);
-        require(base.size() == 1 && base.get(0).is(Verb.PUT), read, "nobody has put that");
+        require(base.size() == 1 && base.get(0).makesDocument(), read, "nobody has put that");
         for (KeyRequest write : Stream.concat(base.stream(), patches.stream()).toList()) {
             require(write.mayHaveWritten() && write.began <= read.ended, read, "it shows %s", write);
+            // A patch gives a backfill another turn.
             require(
-                    bases.computeIfAbsent(write, first -> baseOf(write.version.orElse(read.shown())))
-                            .equals(baseOf(read.shown())),
+                    (write.is(Verb.BACKFILL) && !read.shown().seen().isEmpty())
+                            || bases.computeIfAbsent(write, first -> baseOf(write.version.orElse(read.shown())))
+                                    .equals(baseOf(read.shown())),
                     read,
                     "%s has taken effect twice",
                     write);

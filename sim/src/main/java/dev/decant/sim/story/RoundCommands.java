@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * {@code doc get|put|delete|patch KEY [if NAME|absent] [ttl TIME] [as NAME] [reserved NAME]}, and {@code doc try NAME}. {@code as}
+ * {@code doc get|put|delete|patch|backfill KEY [if NAME|absent] [ttl TIME] [as NAME] [reserved NAME]}, and {@code doc try NAME}. {@code as}
  * names the answer's version. {@code reserved} only takes a reservation, and each {@code try} then sends the write with it.
  */
 final class RoundCommands {
@@ -52,7 +52,7 @@ final class RoundCommands {
         return switch (told.status()) {
             case OK -> told.document().isEmpty() ? "ok" : told.document();
             case NOT_FOUND -> "not found";
-            case CONDITION_FAILED -> "refused: condition-failed";
+            case CONDITION_FAILED -> words.word(1).equals("backfill") ? "skipped" : "refused: condition-failed";
             case NOT_HOME -> "refused: not-home";
             case UNKNOWN -> told.document().isEmpty() ? "failed: outcome unknown" : "refused: " + told.document();
         };
