@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows under a header, each as an object. Every value is a string: CSV does not say whether 007 is a number. */
 final class CsvRecords implements Records {
+    static final String IS_EMPTY = "should be a header, but the file is empty";
+
     private static final CsvFactory PARSERS = new CsvFactory();
     private static final CsvFactory TRIMMING = new CsvFactory().enable(CsvParser.Feature.TRIM_SPACES);
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
@@ -35,16 +37,15 @@ final class CsvRecords implements Records {
     private boolean isSpaced;
     private List<String> columns = List.of();
 
-    /** The separator is the one by which the header has the key's column, and the most others. */
-    CsvRecords(RecordBuffer in, String keyColumn) throws IOException {
+    /** The separator is the one by which the header has the key's columns, and the most others. */
+    CsvRecords(RecordBuffer in, List<String> keyColumns) throws IOException {
         this.in = in;
-        this.header = Optional.ofNullable(nextRow())
-                .orElseThrow(() -> in.broken("should be a header, but the file is empty"));
+        this.header = Optional.ofNullable(nextRow()).orElseThrow(() -> in.broken(IS_EMPTY));
         char best = SEPARATORS.get(0);
         int most = 0;
         for (char separator : SEPARATORS) {
             splitHeaderBy(separator);
-            if (columns.contains(keyColumn) && columns.size() > most) {
+            if (columns.containsAll(keyColumns) && columns.size() > most) {
                 best = separator;
                 most = columns.size();
             }
@@ -54,7 +55,8 @@ final class CsvRecords implements Records {
                     .limit(COLUMNS_SHOWN)
                     .map(JsonText::shown)
                     .collect(joining(", "));
-            throw header.bad("should be a header with the column " + JsonText.shown(keyColumn) + ", but has " + found);
+            throw header.bad("should be a header with the column" + (keyColumns.size() == 1 ? " " : "s ")
+                    + keyColumns.stream().map(JsonText::shown).collect(joining(", ")) + ", but has " + found);
         }
         splitHeaderBy(best);
         requireDistinctColumns();

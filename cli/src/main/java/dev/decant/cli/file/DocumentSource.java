@@ -1,11 +1,15 @@
 package dev.decant.cli.file;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.cli.file.Records.Found;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.client.Document;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The documents of a file to import, or of a part of a backup. */
@@ -20,10 +24,14 @@ public final class DocumentSource implements AutoCloseable {
     /** A document, and the line on which its record begins. */
     public record Line(long number, Document document) {}
 
+    /** The records that one of several readers of a file takes. */
+    public record Share(Predicate<String> hasKey, LongPredicate hasBadLine) {}
+
     private final InputStream bytes;
     private final Records records;
     private final RecordLayout layout;
     private final @Nullable Rejects rejects;
+    private Share share = new Share(key -> true, line -> true);
 
     private DocumentSource(InputStream bytes, Records records, RecordLayout layout, @Nullable Rejects rejects) {
         this.bytes = bytes;
@@ -42,8 +50,9 @@ public final class DocumentSource implements AutoCloseable {
         InputStream bytes = InputFile.open(file);
         try {
             var in = new RecordBuffer(bytes);
-            RecordLayout layout =
-                    key == null ? new RecordLayout.Entry(false, rejects == null) : RecordLayout.Bare.keyedBy(key);
+            RecordLayout layout = key == null
+                    ? new RecordLayout.Entry(false, rejects == null)
+                    : new RecordLayout.Bare(KeyTemplate.parse(key));
             boolean isCsv = (format == null ? formatOf(FileName.of(file), in) : format) == Format.CSV;
             requireText(in);
             return new DocumentSource(bytes, isCsv ? csv(in, layout) : new JsonRecords(in), layout, rejects);
@@ -67,7 +76,7 @@ public final class DocumentSource implements AutoCloseable {
             throw ExitCode.USAGE.because("an import cannot read ." + name.extension()
                     + ". Give it JSON, JSON Lines or CSV, or gzip of those");
         }
-        return name.isCsv() && in.at(0) != RecordBuffer.END ? Format.CSV : Format.JSON;
+        return name.isCsv() ? Format.CSV : Format.JSON;
     }
 
     /** Or the message would blame a record, and with rejects the readable pieces of an archive would be stored. */
@@ -81,9 +90,18 @@ public final class DocumentSource implements AutoCloseable {
 
     private static Records csv(RecordBuffer in, RecordLayout layout) throws IOException {
         if (layout instanceof RecordLayout.Bare bare) {
-            return new CsvRecords(in, bare.key().getMatchingProperty());
+            return new CsvRecords(in, bare.key().columns());
+        }
+        if (in.at(0) == RecordBuffer.END) {
+            throw in.broken(CsvRecords.IS_EMPTY);
         }
         throw ExitCode.USAGE.because("name the column of the CSV that has the keys, with --key COLUMN");
+    }
+
+    /** Without rejects, a bad record stops every share. */
+    public DocumentSource only(Share own) {
+        share = own;
+        return this;
     }
 
     /** The next document, or null at the end. */
@@ -91,12 +109,20 @@ public final class DocumentSource implements AutoCloseable {
         while (true) {
             try {
                 Found record = records.next();
-                return record == null ? null : new Line(record.raw().line(), layout.documentIn(record));
+                if (record == null) {
+                    return null;
+                }
+                Document document = layout.documentIn(record);
+                if (share.hasKey.test(requireNonNull(document.key()))) {
+                    return new Line(record.raw().line(), document);
+                }
             } catch (BadRecord bad) {
                 if (rejects == null) {
                     throw ExitCode.FAILED.because(bad.getMessage());
                 }
-                rejects.add(bad, records.header());
+                if (share.hasBadLine.test(bad.line())) {
+                    rejects.add(bad, records.header());
+                }
             }
         }
     }

@@ -18,6 +18,6 @@ record RawRecord(long line, byte[] bytes) {
 
     /** @param cause follows "line 7", as in "is not UTF-8" */
     BadRecord bad(String cause) {
-        return new BadRecord("line " + line + " " + cause, bytes);
+        return new BadRecord("line " + line + " " + cause, line, bytes);
     }
 }

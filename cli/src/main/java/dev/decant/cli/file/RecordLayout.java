@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.decant.cli.file.Records.Found;
 import dev.decant.client.Document;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,29 +22,33 @@ sealed interface RecordLayout {
     Document documentIn(Found record) throws IOException;
 
     /** The record is the document, and has its key inside. */
-    record Bare(JsonPointer key) implements RecordLayout {
+    record Bare(KeyTemplate key) implements RecordLayout {
         /** How mongoexport wraps an id. */
         private static final List<String> WRAPPERS = List.of("$oid", "$numberInt", "$numberLong", "$uuid");
 
-        /** @param key a field's name, or a JSON pointer if it begins with a slash */
-        static Bare keyedBy(String key) {
-            return new Bare(JsonPointer.compile(
-                    key.startsWith("/") ? key : "/" + key.replace("~", "~0").replace("/", "~1")));
-        }
-
+        /** An empty field is refused even beside others, as it would give many records one key. */
         @Override
         public Document documentIn(Found record) throws IOException {
-            Field found = step(record.raw(), record.json(), key);
-            for (JsonPointer rest = key.tail(); !rest.matches(); rest = rest.tail()) {
+            List<String> values = new ArrayList<>();
+            for (JsonPointer field : key.fields()) {
+                Field found = fieldAt(record, field);
+                String value = textOfKey(record.raw(), found);
+                if (value.isEmpty() && key.fields().size() > 1) {
+                    throw record.raw().bad("has nothing in " + JsonText.shown(found.name()) + " for its key");
+                }
+                values.add(validKey(record.raw(), value));
+            }
+            return new Document(
+                    validKey(record.raw(), key.keyOf(values)), null, withinLimit(record.raw(), record.json()));
+        }
+
+        private static Field fieldAt(Found record, JsonPointer path) throws IOException {
+            Field found = step(record.raw(), record.json(), path);
+            for (JsonPointer rest = path.tail(); !rest.matches(); rest = rest.tail()) {
                 found = step(record.raw(), found.json(), rest);
             }
             List<Field> inside = found.kind() == JsonToken.START_OBJECT ? Field.allOf(found.json()) : List.of();
-            boolean isWrapped =
-                    inside.size() == 1 && WRAPPERS.contains(inside.get(0).name());
-            return new Document(
-                    keyIn(record.raw(), isWrapped ? inside.get(0) : found),
-                    null,
-                    withinLimit(record.raw(), record.json()));
+            return inside.size() == 1 && WRAPPERS.contains(inside.get(0).name()) ? inside.get(0) : found;
         }
 
         private static Field step(RawRecord raw, String json, JsonPointer path) throws IOException {
@@ -122,13 +127,20 @@ sealed interface RecordLayout {
     }
 
     private static String keyIn(RawRecord raw, Field field) throws IOException {
+        return validKey(raw, textOfKey(raw, field));
+    }
+
+    private static String textOfKey(RawRecord raw, Field field) throws IOException {
         if (field.kind() != JsonToken.VALUE_STRING && field.kind() != JsonToken.VALUE_NUMBER_INT) {
             throw raw.bad("needs a string or a whole number in " + JsonText.shown(field.name())
                     + (field.kind().isStructStart()
                             ? ". For a key that lies deeper, give --key a pointer such as /a/b"
                             : ""));
         }
-        String key = field.text();
+        return field.text();
+    }
+
+    private static String validKey(RawRecord raw, String key) {
         if (key.isEmpty()
                 || key.getBytes(UTF_8).length > KEY_BYTES
                 || !UTF_8.newEncoder().canEncode(key)) {

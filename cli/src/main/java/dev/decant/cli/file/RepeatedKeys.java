@@ -57,11 +57,16 @@ public final class RepeatedKeys {
     }
 
     /** What the user should know, if anything. */
-    public List<String> notes() {
+    public List<String> notes(boolean firstStays) {
         List<String> notes = new ArrayList<>();
         if (repeats > 0) {
-            notes.add("%s repeated an earlier key, first %s. The last record of a key replaces the others."
-                    .formatted(Units.count(repeats, "record"), firstRepeat));
+            notes.add("%s repeated an earlier key, first %s. %s"
+                    .formatted(
+                            Units.count(repeats, "record"),
+                            firstRepeat,
+                            firstStays
+                                    ? "Only the first record of a key is stored."
+                                    : "The last record of a key replaces the others."));
         }
         if (distinct > remembered) {
             notes.add("Only repeats of the first " + Units.count(remembered, "key") + " were looked for.");

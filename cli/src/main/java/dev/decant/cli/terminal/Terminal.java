@@ -31,6 +31,10 @@ public final class Terminal {
         this.json = json;
     }
 
+    public boolean isJson() {
+        return json;
+    }
+
     public <T> void show(T result, Function<? super T, ?> asText) {
         print(json ? toJson(result) : asText.apply(result).toString());
     }

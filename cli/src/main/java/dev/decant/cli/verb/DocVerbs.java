@@ -26,8 +26,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "doc",
-        subcommands = ImportVerb.class,
-        description = "Read, write, import and export documents.",
+        subcommands = {ImportVerb.class, DiffVerb.class},
+        description = "Read, write, import, export and compare documents.",
         footer = """
 
                 Examples:
@@ -37,6 +37,8 @@ import picocli.CommandLine.Parameters;
                   decant doc list reviews p7/ --order desc --limit 20
                   decant doc import reviews reviews.jsonl --key id
                   decant doc import reviews shop.csv.gz --key sku --rejects bad.csv
+                  decant doc import reviews old.jsonl --key '{product}/{time}' --if-absent --part 3/8
+                  decant doc diff reviews old.jsonl --key '{product}/{time}'
                   decant doc export reviews reviews.jsonl.gz
                   decant doc export reviews --deleted | decant doc import restored""")
 public final class DocVerbs {
@@ -224,6 +226,7 @@ public final class DocVerbs {
                             paramLabel = "ID",
                             description = "Only the table with this id. See: decant table deleted.")
                     String id,
+            @Mixin PartOption part,
             @Mixin CommandSession session)
             throws IOException {
         if (primaryOnly && !deleted) {
@@ -236,7 +239,10 @@ public final class DocVerbs {
                     .note("The mirror is not read, so this lacks any write that the primary has lost with its disks.");
         }
         var export = new Export(
-                primaryOnly ? documents::scanDeletedPrimary : deleted ? documents::scanDeleted : documents::scan,
+                part.of(
+                        primaryOnly
+                                ? documents::scanDeletedPrimary
+                                : deleted ? documents::scanDeleted : documents::scan),
                 Export.START,
                 tally);
         if (LocalPath.isStandardStream(file)) {

@@ -33,6 +33,10 @@ final class Export {
         void write(String lines) throws IOException;
     }
 
+    interface PageReader {
+        void read(List<Document> page) throws IOException;
+    }
+
     private record Fetch(int segment, CompletableFuture<Page<Document>> page) {}
 
     Export(Segments segments, List<String> cursors, DocumentCounter tally) {
@@ -59,6 +63,11 @@ final class Export {
     }
 
     void to(Sink sink) throws IOException {
+        forEachPage(page -> sink.write(page.stream().map(Document::toEntry).collect(Collectors.joining("\n"))));
+    }
+
+    /** It leaves out the empty ones. */
+    void forEachPage(PageReader reader) throws IOException {
         Queue<Fetch> fetches = new ArrayDeque<>();
         for (int segment = 0; segment < cursors.size(); segment++) {
             fetchNext(segment, fetches);
@@ -70,7 +79,7 @@ final class Export {
             fetchNext(fetch.segment(), fetches);
             if (!page.items().isEmpty()) {
                 page.items().forEach(document -> tally.add(document.json()));
-                sink.write(page.items().stream().map(Document::toEntry).collect(Collectors.joining("\n")));
+                reader.read(page.items());
             }
         }
     }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -42,7 +43,9 @@ final class Import {
     private final Terminal terminal;
     private final Function<Document, Op> toOp;
     private final DocumentCounter tally;
+    private final LongAdder skipped = new LongAdder();
     private volatile boolean mayHaveWritten;
+    private boolean firstStays;
 
     private record Write(Line line, Op op) {}
 
@@ -51,6 +54,16 @@ final class Import {
         this.terminal = session.terminal();
         this.toOp = toOp;
         this.tally = tally;
+    }
+
+    /** For backfills. Otherwise it would depend on the batches' ends which line of a key is stored. */
+    Import keepingFirstOfAKey() {
+        firstStays = true;
+        return this;
+    }
+
+    long skipped() {
+        return skipped.sum();
     }
 
     /** @param seen is shown each line before it is sent */
@@ -118,7 +131,7 @@ final class Import {
             if (length > BATCH_CHARACTERS) {
                 flush();
             }
-            waiting.put(line.document().key(), line);
+            waiting.merge(line.document().key(), line, (first, later) -> firstStays ? first : later);
             characters += length;
             if (waiting.size() == BATCH_DOCUMENTS || characters >= BATCH_CHARACTERS) {
                 flush();
@@ -160,6 +173,7 @@ final class Import {
             Op retry = result.retry();
             if (result.succeeded()) {
                 tally.add(line.document().json());
+                skipped.add(result.skipped() ? 1 : 0);
             } else if (!lastAttempt && retry != null && (result.status() == 429 || result.status() >= 500)) {
                 again.add(new Write(line, retry));
             } else {

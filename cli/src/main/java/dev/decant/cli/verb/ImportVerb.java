@@ -1,14 +1,15 @@
 package dev.decant.cli.verb;
 
 import dev.decant.cli.file.DocumentSource;
-import dev.decant.cli.file.DocumentSource.Format;
 import dev.decant.cli.file.DocumentSource.Line;
 import dev.decant.cli.file.Rejects;
 import dev.decant.cli.file.RepeatedKeys;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.DocumentCounter.Total;
+import dev.decant.client.Document;
 import dev.decant.client.Op;
+import dev.decant.client.Table;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -16,33 +17,22 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "import", description = "Store the documents of a JSON or CSV file. Harmless to repeat.")
 final class ImportVerb implements Callable<Integer> {
-    @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.")
-    private String table;
+    @Mixin
+    private RecordOptions records;
 
-    @Parameters(
-            index = "1",
-            paramLabel = "FILE",
-            defaultValue = "-",
-            description =
-                    "JSON objects, an array of them, or CSV with a header; or gzip of one (default: standard input).")
-    private Path file;
+    @Mixin
+    private PartOption part;
 
+    // Fills a table beside its clients. Off, since it changes no document that is there, and a table that has collected
+    // its
+    // deletions refuses it. Turn it on for a live migration. Journal 4540.
     @Option(
-            names = "--key",
-            paramLabel = "FIELD",
-            description = "Each record is a document, with its key in this field or at this JSON pointer."
-                    + " Without it, each is {\"key\", \"doc\"}, as in an export.")
-    private @Nullable String key;
-
-    @Option(
-            names = "--format",
-            paramLabel = "FORMAT",
-            description = "json or csv (default: by the file's name, or else json).")
-    private @Nullable Format format;
+            names = "--if-absent",
+            description = "Replace no document or deletion that is there, or that a client writes meanwhile.")
+    private boolean ifAbsent;
 
     /**
      * Gets a large file in despite a few bad records. Off, since a wrong --key or format would then go through all of
@@ -57,43 +47,52 @@ final class ImportVerb implements Callable<Integer> {
     @Mixin
     private ChangeSession change;
 
-    private record Imported(long documents, long bytes, double seconds, long repeatedKeys, long rejected) {}
+    /** @param skipped those of the documents whose keys had another document or a deletion */
+    private record Imported(
+            long documents, long bytes, double seconds, long repeatedKeys, long rejected, long skipped) {}
 
     @Override
     public Integer call() throws IOException {
-        String id = change.client().tables().get(table).execute().id();
+        Table table = change.client().tables().get(records.table).execute();
         var keys = new RepeatedKeys();
         var tally = new DocumentCounter();
+        var writer = new Import(change, it -> opFor(it).onlyIn(table.id()), tally);
         try (Rejects rejects = rejectsFile == null
                         ? null
-                        : new Rejects(rejectsFile, file, change.isDryRun(), change.terminal()::note);
-                DocumentSource source = DocumentSource.open(file, format, key, rejects)) {
+                        : new Rejects(rejectsFile, records.file, change.isDryRun(), change.terminal()::note);
+                DocumentSource source = records.open(table, part, rejects)) {
             if (change.isDryRun()) {
                 for (Line line = source.next(); line != null; line = source.next()) {
                     keys.add(line);
                 }
             } else {
-                new Import(
-                                change,
-                                it -> Op.putExported(table, it.key(), it.json()).onlyIn(id),
-                                tally)
-                        .run(source, keys::add);
+                (ifAbsent ? writer.keepingFirstOfAKey() : writer).run(source, keys::add);
             }
             long rejected = rejects == null ? 0 : rejects.finish();
-            report(keys, tally.total(), rejected);
+            report(keys, tally.total(), rejected, writer.skipped());
             return (rejected == 0 ? ExitCode.OK : ExitCode.FAILED).code();
         }
     }
 
-    private void report(RepeatedKeys keys, Total sent, long rejected) {
-        keys.notes().forEach(change.terminal()::note);
+    private Op opFor(Document document) {
+        return ifAbsent
+                ? Op.backfillExported(records.table, document.key(), document.json())
+                : Op.putExported(records.table, document.key(), document.json());
+    }
+
+    private void report(RepeatedKeys keys, Total sent, long rejected, long skipped) {
+        keys.notes(ifAbsent).forEach(change.terminal()::note);
         String bad = Units.count(rejected, "bad record");
-        if (change.proceedsTo("import " + Units.count(keys.distinct(), "document") + " into " + table
-                + (rejected == 0 ? "" : ", and reject " + bad))) {
+        if (change.proceedsTo("import " + Units.count(keys.distinct(), "document") + " into " + records.table
+                + (ifAbsent ? " where absent" : "") + (rejected == 0 ? "" : ", and reject " + bad))) {
             change.show(
-                    new Imported(keys.distinct(), sent.bytes(), sent.seconds(), keys.repeats(), rejected),
+                    new Imported(keys.distinct(), sent.bytes(), sent.seconds(), keys.repeats(), rejected, skipped),
                     done -> "Imported " + new Total(done.documents(), done.bytes(), done.seconds())
-                            + (rejected == 0 ? "." : ", and put " + bad + " in " + rejectsFile + "."));
+                            + (rejected == 0 ? "." : ", and put " + bad + " in " + rejectsFile + ".")
+                            + (skipped == 0
+                                    ? ""
+                                    : " The table kept what it had in place of " + Units.count(skipped, "record")
+                                            + "."));
         }
     }
 }

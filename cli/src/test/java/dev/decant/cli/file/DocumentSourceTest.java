@@ -340,7 +340,7 @@ class DocumentSourceTest {
         }
 
         assertThat(keys.repeats()).isEqualTo(3072);
-        assertThat(String.join(" ", keys.notes())).contains("\"k0\" on line 4001", "first 3,072 keys");
+        assertThat(String.join(" ", keys.notes(false))).contains("\"k0\" on line 4001", "first 3,072 keys");
     }
 
     @Test
@@ -353,6 +353,30 @@ class DocumentSourceTest {
                 .extracting(Document::key)
                 .containsExactly("small");
         assertThat(read("again.jsonl", Files.readAllBytes(rejected), null)).containsExactly(document("large", large));
+    }
+
+    @Test
+    void anEmptyCsvFileIsRefusedAndAnEmptyExportIsNot() throws IOException {
+        assertStops("empty.csv", new byte[0], "the file is empty");
+        assertThatThrownBy(() -> read("empty.csv", new byte[0], null)).hasMessageContaining("the file is empty");
+        assertThat(read("empty.jsonl", new byte[0], null)).isEmpty();
+    }
+
+    @Test
+    void aTemplateBuildsKeysFromSeveralFields() throws IOException {
+        String nested = "{'product':'p 7','at':{'$numberLong':'17'},'by':{'id':5}}";
+
+        assertThat(read("a.jsonl", bytes(nested), "{product}/{at}/{{{/by/id}}}"))
+                .containsExactly(document("p 7/17/{5}", nested));
+        assertThat(read("a.csv", bytes("time;a,b;product\n1;x;p"), "r:{product}/{time}"))
+                .containsExactly(document("r:p/1", "{'time':'1','a,b':'x','product':'p'}"));
+        assertThatThrownBy(() -> read("a.csv", bytes("product,time\np,"), "{product}/{time}"))
+                .hasMessage("line 2 has nothing in \"time\" for its key");
+        assertThatThrownBy(() -> read("a.csv", bytes("product,when\np,1"), "{product}/{time}"))
+                .hasMessageContaining("the columns \"product\", \"time\", but has");
+        for (String wrong : List.of("{product", "{}", "{a}}", "{{a}}", "{a{b}}")) {
+            assertThatThrownBy(() -> read("a.jsonl", bytes(nested), wrong)).hasMessageStartingWith("--key");
+        }
     }
 
     private void assertStops(String name, byte[] content, String cause) {

@@ -154,7 +154,9 @@ public final class CertificateAuthority {
                         false,
                         new AuthorityKeyIdentifier(SubjectKeyIdentifier.fromExtensions(own.getExtensions())
                                 .getKeyIdentifier()))
-                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(new GeneralName[] {new GeneralName(form, address), new GeneralName(GeneralName.dNSName, COMMON_NAME)}))
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(new GeneralName[] {
+                    new GeneralName(form, address), new GeneralName(GeneralName.dNSName, COMMON_NAME)
+                }))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
         files.add(TRUSTED, Files.readString(certificateFile))
                 .add(IDENTITY, pem(new JcaPKCS8Generator(pair.getPrivate(), null)) + signed(draft, key));

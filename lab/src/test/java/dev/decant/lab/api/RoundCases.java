@@ -95,7 +95,10 @@ abstract class RoundCases {
         for (String wrong : List.of("W/" + tag, tag + ", " + tag, tag.replace("\"", ""), "\"\"")) {
             send("PUT", path, "{}", "If-Match", wrong).expect(400, "unsupported-condition");
         }
-        assertThat(send("PUT", path, "{}", "If-Match", "W/" + tag).json().path("detail").asText())
+        assertThat(send("PUT", path, "{}", "If-Match", "W/" + tag)
+                        .json()
+                        .path("detail")
+                        .asText())
                 .contains("weak ETag", "proxy");
         send("PUT", path, "{}", "If-None-Match", tag).expect(400, "unsupported-condition");
         send("PUT", path, "{}", "If-None-Match", "*", "If-Match", "*").expect(400, "unsupported-condition");

@@ -105,8 +105,10 @@ public record PlanCommands(
                     RequestRefused.Kind.CONFLICT,
                     "placement-not-empty",
                     "%s%s holds %d tables and %d other copies: drain it, and wait until those are purged"
-                            .formatted(name, state, tables, storages - tables)
-                            + survey.deletedTablesIn(name).map(it -> ". Also, " + it).orElse(""));
+                                    .formatted(name, state, tables, storages - tables)
+                            + survey.deletedTablesIn(name)
+                                    .map(it -> ". Also, " + it)
+                                    .orElse(""));
         }
     }
 }

@@ -1,7 +1,5 @@
 package dev.decant.operations.plan;
 
-import java.util.stream.Collectors;
-import java.util.SortedSet;
 import dev.decant.mover.config.Placement;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Capacity.Disk;
@@ -12,6 +10,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.stream.Collectors;
 
 /**
  * Every table and placement, as measured from one site.

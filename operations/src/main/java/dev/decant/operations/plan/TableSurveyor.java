@@ -1,7 +1,5 @@
 package dev.decant.operations.plan;
 
-import java.util.TreeSet;
-import java.util.SortedSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.mover.capacity.StorageSizer;
@@ -33,7 +31,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,7 +50,8 @@ public final class TableSurveyor {
     static final int PAGES_A_READ = 4;
 
     /** What a survey has found so far. */
-    private record Findings(List<Unmeasured> tables, Map<String, Integer> storages, Map<String, SortedSet<String>> deleted) {}
+    private record Findings(
+            List<Unmeasured> tables, Map<String, Integer> storages, Map<String, SortedSet<String>> deleted) {}
 
     /** @param latest its last order that operators see, with when that was given */
     private record Unmeasured(
@@ -184,7 +185,8 @@ public final class TableSurveyor {
                                 found.storages,
                                 seated,
                                 lostPlacements(),
-                                used.join().traffic().silentSites(), found.deleted)));
+                                used.join().traffic().silentSites(),
+                                found.deleted)));
     }
 
     private List<String> lostPlacements() {

@@ -88,7 +88,8 @@ public final class Backfills {
                     if (!sent[0]) {
                         throw collecting();
                     }
-                    // The collection has overtaken it. It can go on only together with what the key has, which may be a deletion.
+                    // The collection has overtaken it. It can go on only together with what the key has, which may be a
+                    // deletion.
                     return live.adopt(List.of(row), false)
                             .thenApply(taken -> taken.stream().findFirst().orElseThrow(Backfills::collecting));
                 })

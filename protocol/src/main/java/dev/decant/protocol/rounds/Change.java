@@ -1,9 +1,9 @@
 package dev.decant.protocol.rounds;
 
-import dev.decant.protocol.row.Backfill;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.Amendments.Deadline;
+import dev.decant.protocol.row.Backfill;
 import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.JsonMembers;
 import dev.decant.protocol.row.Key;

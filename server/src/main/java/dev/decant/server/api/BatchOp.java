@@ -194,7 +194,8 @@ record BatchOp(
                         case "reserve" -> Kind.RESERVE;
                         default ->
                             throw Problem.invalid(
-                                    "invalid-op", "\"op\" must be get, put, patch, delete, backfill, reserve or restore");
+                                    "invalid-op",
+                                    "\"op\" must be get, put, patch, delete, backfill, reserve or restore");
                     };
             boolean restores = kind == Kind.RESTORE;
             boolean backfills = kind == Kind.BACKFILL;

@@ -231,10 +231,12 @@ final class BatchOpExecutor {
 
     /** It waits for no earlier write of its key, as it loses to those whenever they land. */
     private CompletableFuture<Result> backfill(BatchOp op) {
-        backfillsTaken = backfillsTaken.or(() -> Optional.of(documents.backfills().requireLevel()));
+        backfillsTaken =
+                backfillsTaken.or(() -> Optional.of(documents.backfills().requireLevel()));
         return backfillsTaken
                 .orElseThrow()
-                .thenCompose(taken -> writes.backfill(op.table(), op.key(), op.write(), op.reservation(), call.caller()))
+                .thenCompose(
+                        taken -> writes.backfill(op.table(), op.key(), op.write(), op.reservation(), call.caller()))
                 .thenApply(it -> new Result(200, json -> {
                     json.addVersion(it.version().toString());
                     json.add(it.isSkipped() ? ",\"skipped\":true" : "");

@@ -1,11 +1,11 @@
 package dev.decant.server.api;
 
-import dev.decant.protocol.documents.Backfills;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.documents.Backfills;
 import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.documents.Documents.Reservation;
 import dev.decant.protocol.level.ClusterLevel;
