@@ -67,7 +67,8 @@ class RenderTest {
         render(TOPOLOGY.replace("10.0.0.", "db"));
 
         X509Certificate certificate = certificateIn("out/hosts/db3/home-main-3/identity.pem");
-        assertThat(certificate.getSubjectAlternativeNames()).containsExactly(List.of(2, "db3"));
+        assertThat(certificate.getSubjectAlternativeNames())
+                .containsExactly(List.of(2, "db3"), List.of(2, "decant.internal"));
     }
 
     @Test
