@@ -33,6 +33,7 @@ final class ThreadedBucket implements Bucket {
     private final Duration timeout;
     private final Executor loop;
     private final ThreadPoolExecutor threads;
+    private final Fetches fetches;
     private @Nullable ObjectStore opened;
 
     /** @param opener is called at the first use, as the SDK takes a second of CPU to load */
@@ -41,14 +42,30 @@ final class ThreadedBucket implements Bucket {
         this.opener = opener;
         this.timeout = timeout;
         this.loop = loop;
-        this.threads = new ThreadPoolExecutor(
-                THREADS,
-                THREADS,
+        this.threads = pool("bucket", THREADS);
+        this.fetches = new Fetches(timeout, this::refusal);
+    }
+
+    static ThreadPoolExecutor pool(String name, int threads) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threads,
+                threads,
                 1,
                 TimeUnit.MINUTES,
                 new LinkedBlockingQueue<>(),
-                new DefaultThreadFactory("bucket", true));
-        threads.allowCoreThreadTimeOut(true);
+                new DefaultThreadFactory(name, true));
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+
+    @Override
+    public Supplier<Optional<byte[]>> fetch(String object, long offset, int length) {
+        return fetches.begin(length, () -> {
+            if (!PATH.matcher(object).matches()) {
+                throw new IOException("it can have no object " + object);
+            }
+            return store().get(object, offset, length);
+        });
     }
 
     @Override
@@ -113,11 +130,15 @@ final class ThreadedBucket implements Bucket {
                 if (failure == null) {
                     answer.complete(result);
                 } else {
-                    answer.completeExceptionally(new Unavailable("bucket " + name + ": " + describe(failure)));
+                    answer.completeExceptionally(refusal(failure));
                 }
             });
         });
         return answer;
+    }
+
+    private Unavailable refusal(Throwable failure) {
+        return new Unavailable("bucket " + name + ": " + describe(failure));
     }
 
     private String describe(Throwable failure) {

@@ -63,7 +63,7 @@ class ArchitectureTest {
     @ParameterizedTest(name = "in {0}: {1}")
     @CsvSource(delimiter = '|', textBlock = """
             protocol   | row level port support catalog sites lease documents rounds move
-            store      | format port call quorum replica catalog transfer backup host
+            store      | format port archive call quorum replica catalog transfer backup host
             mover      | config capacity catalog membership pacing progress copy groups nodes agreement homes schedule
             operations | plan tables batch feeds backup role
             server     | json port access monitoring http api

@@ -68,6 +68,16 @@ class SeedsTest {
                 .isEmpty();
     }
 
+    @Test
+    @Tag("slow")
+    void everyPromiseHoldsWithAnArchive() throws Exception {
+        Summary summary = run(new Seeds(Run.FIRST_WITH_ARCHIVES, Run.FIRST_WITH_ARCHIVES + 19));
+
+        assertThat(summary.failures()).isEmpty();
+        assertThat(summary.paths().get("objects-deleted")).isGreaterThan(50);
+        assertThat(summary.paths().get("archive-unreadable")).isGreaterThan(10);
+    }
+
     /** There, identity hashes and the order of {@code Set.of} differ, and one thread takes the seeds in turn. */
     @Test
     @Tag("slow")

@@ -45,6 +45,9 @@ import org.slf4j.LoggerFactory;
 
 /** A storage node as a process: wired by hand, started, and stopped in good order. */
 final class StorageProcess {
+    /** Archives' workers mostly wait, so they get as many threads as so many cores would. None is started until it is needed. */
+    private static final int WAITING_FOR_BUCKETS = 24;
+
     private static final Logger LOG = LoggerFactory.getLogger("process");
 
     /** For a process that has been killed, and has yet to let go of the folder. */
@@ -90,7 +93,8 @@ final class StorageProcess {
                 disks,
                 workers,
                 new LoggingEventListener(meters),
-                ConfiguredBuckets.open(config.buckets(), loop));
+                ConfiguredBuckets.open(config.buckets(), loop),
+                new PacedWorkers(config.name(), loop, budget, Math.max(cores, WAITING_FOR_BUCKETS), threadCpuNanos));
         loop.reportBugsTo(ports.events());
         node = onLoop(() -> new StoreNode(
                         ports,

@@ -7,7 +7,7 @@
  * replica that may have forgotten anything <em>joins</em> before it votes. No replica deletes a copy before its own rows
  * have been <em>carried</em> to the copy that stays.
  *
- * <p>Read the packages in this order, in which each uses only those before it: {@code format}, {@code port}, {@code call},
+ * <p>Read the packages in this order, in which each uses only those before it: {@code format}, {@code port}, {@code archive}, {@code call},
  * {@code quorum}, {@code replica}, {@code catalog}, {@code transfer}, {@code host}.
  */
 package dev.decant.store;

@@ -3,6 +3,7 @@ package dev.decant.mover.config;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.support.RecordCodec;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Where storages can be kept.
@@ -12,8 +13,10 @@ import java.util.List;
  * @param closed it takes no new storages. It is never forgotten, as an order that raced its closing may still name it
  * @param groups those that new storages are spread over
  * @param sites the only ones that store its tables, or none if all do. The others use the first that is not retired
+ * @param bucket where an archive keeps its rows, or empty. An archive is cold too
  */
-public record Placement(String name, boolean cold, boolean closed, List<Long> groups, List<String> sites) {
+public record Placement(
+        String name, boolean cold, boolean closed, List<Long> groups, List<String> sites, String bucket) {
     /** Of a short name. */
     public static final String NAME = "(?!catalog)[a-z][a-z0-9-]{0,39}";
 
@@ -21,8 +24,15 @@ public record Placement(String name, boolean cold, boolean closed, List<Long> gr
     public enum Profile {
         /** A point read unpacks as little as it can. */
         HOT,
-        /** The least disk. */
-        COLD
+        /** Less disk. */
+        COLD,
+        /** The rows that a move brings lie in a bucket. */
+        ARCHIVE;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
     }
 
     public Placement(String name, boolean cold, boolean closed) {
@@ -30,7 +40,23 @@ public record Placement(String name, boolean cold, boolean closed, List<Long> gr
     }
 
     public Placement(String name, boolean cold, boolean closed, List<Long> groups) {
-        this(name, cold, closed, groups, List.of());
+        this(name, cold, closed, groups, List.of(), "");
+    }
+
+    public boolean isArchive() {
+        return !bucket.isEmpty();
+    }
+
+    public Profile profile() {
+        if (isArchive()) {
+            return Profile.ARCHIVE;
+        }
+        return cold ? Profile.COLD : Profile.HOT;
+    }
+
+    /** An archive in that bucket, or the same if its name is empty. */
+    public Placement inBucket(String named) {
+        return new Placement(name, cold || !named.isEmpty(), closed, groups, sites, named);
     }
 
     public boolean isIn(String site) {
@@ -42,11 +68,11 @@ public record Placement(String name, boolean cold, boolean closed, List<Long> gr
     }
 
     public boolean isLike(Placement other) {
-        return cold == other.cold && hasSitesOf(other);
+        return profile() == other.profile() && hasSitesOf(other);
     }
 
     public Placement onlyIn(List<String> some) {
-        return new Placement(name, cold, closed, groups, some);
+        return new Placement(name, cold, closed, groups, some, bucket);
     }
 
     public String shortName() {
@@ -62,19 +88,22 @@ public record Placement(String name, boolean cold, boolean closed, List<Long> gr
     }
 
     public Placement close() {
-        return new Placement(name, cold, true, groups, sites);
+        return new Placement(name, cold, true, groups, sites, bucket);
     }
 
     public Placement withGroups(List<Long> made) {
-        return new Placement(name, cold, closed, made, sites);
+        return new Placement(name, cold, closed, made, sites, bucket);
     }
 
     public byte[] toBytes() {
         RecordCodec.Out out = RecordCodec.out().flag(cold).flag(closed);
-        if (!groups.isEmpty() || !sites.isEmpty()) {
+        if (!groups.isEmpty() || !sites.isEmpty() || isArchive()) {
             out.list(groups, RecordCodec.Out::number);
         }
-        return (sites.isEmpty() ? out : out.list(sites, RecordCodec.Out::text)).seal();
+        if (!sites.isEmpty() || isArchive()) {
+            out.list(sites, RecordCodec.Out::text);
+        }
+        return (isArchive() ? out.text(bucket) : out).seal();
     }
 
     public static Placement of(String name, byte[] bytes) {
@@ -85,6 +114,7 @@ public record Placement(String name, boolean cold, boolean closed, List<Long> gr
                         in.flag(),
                         in.flag(),
                         in.hasMore() ? in.list(RecordCodec.In::number) : List.of(),
-                        in.hasMore() ? in.list(RecordCodec.In::text) : List.of()));
+                        in.hasMore() ? in.list(RecordCodec.In::text) : List.of(),
+                        in.hasMore() ? in.text() : ""));
     }
 }

@@ -125,7 +125,7 @@ public final class PlacementRegistry {
         return opened().filter(it -> model.sites().isEmpty() || it.hasSitesOf(model))
                 .min(Comparator.<Placement, Boolean>comparing(it -> !it.hasSitesOf(model))
                         .thenComparing(it -> !it.isCalled(model.shortName()))
-                        .thenComparing(it -> it.cold() != model.cold()))
+                        .thenComparing(it -> it.profile() != model.profile()))
                 .map(Placement::name);
     }
 
@@ -142,17 +142,21 @@ public final class PlacementRegistry {
     public static void requireCompatible(Placement wanted, Collection<Placement> others) {
         others.stream()
                 .filter(it -> it.name().equals(wanted.name())
-                        ? it.cold() != wanted.cold() || !it.sites().equals(wanted.sites())
+                        ? it.cold() != wanted.cold()
+                                || !it.bucket().equals(wanted.bucket())
+                                || !it.sites().equals(wanted.sites())
                         : it.shortName().equals(wanted.shortName()) && !it.closed())
                 .findFirst()
                 .ifPresent(it -> {
                     throw new RequestRefused(
                             RequestRefused.Kind.CONFLICT,
                             "placement-exists",
-                            "placement %s is, or was, a %s one on ring %s in %s: choose another name"
+                            "placement %s is, or was, %s on ring %s in %s: choose another name"
                                     .formatted(
                                             it.shortName(),
-                                            it.cold() ? "cold" : "hot",
+                                            it.isArchive()
+                                                    ? "an archive in bucket " + it.bucket()
+                                                    : "a " + it.profile() + " one",
                                             it.ring(),
                                             it.sites().isEmpty() ? "every site" : String.join(", ", it.sites())));
                 });

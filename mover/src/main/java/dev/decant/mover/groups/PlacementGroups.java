@@ -40,6 +40,7 @@ public final class PlacementGroups {
                 .thenApply(groups -> groups.stream()
                         .filter(it -> it.placement().equals(placement.name())
                                 && it.cold() == placement.cold()
+                                && it.bucket().equals(placement.bucket())
                                 && it.only().equals(placement.sites()))
                         .toList());
     }

@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.support.Async;
-import dev.decant.store.backup.DamagedObject;
 import dev.decant.store.port.Bucket;
+import dev.decant.store.port.DamagedObject;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

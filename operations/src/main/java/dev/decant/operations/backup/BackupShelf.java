@@ -3,11 +3,11 @@ package dev.decant.operations.backup;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.decant.protocol.support.Async;
-import dev.decant.store.backup.DamagedObject;
-import dev.decant.store.backup.Digests;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.port.Bucket;
 import dev.decant.store.port.Buckets;
+import dev.decant.store.port.DamagedObject;
+import dev.decant.store.port.Digests;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;

@@ -3,7 +3,7 @@ package dev.decant.operations.backup;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.decant.protocol.support.Async;
-import dev.decant.store.backup.DamagedObject;
+import dev.decant.store.port.DamagedObject;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.support.Async;
-import dev.decant.store.backup.DamagedObject;
+import dev.decant.store.port.DamagedObject;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -9,7 +9,7 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.rounds.SiteCounts;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
-import dev.decant.store.backup.DamagedObject;
+import dev.decant.store.port.DamagedObject;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

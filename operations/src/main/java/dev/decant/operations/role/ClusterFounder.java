@@ -41,10 +41,11 @@ public record ClusterFounder(StoreClient store) {
     public CompletableFuture<Placement> withGroups(Placement placement) {
         return MetadataReads.line(this::settle, placement.name())
                 .thenCompose(row -> row.map(it -> Placement.of(it.key(), it.value()))
-                        .filter(it -> it.sites().equals(placement.sites()))
+                        .filter(it -> it.sites().equals(placement.sites())
+                                && it.bucket().equals(placement.bucket()))
                         .map(it -> CompletableFuture.completedFuture(it.groups()))
-                        .orElseGet(() ->
-                                new Founder(store).makeGroups(placement.name(), placement.cold(), placement.sites())))
+                        .orElseGet(() -> new Founder(store)
+                                .makeGroups(placement.name(), placement.cold(), placement.sites(), placement.bucket())))
                 .thenApply(placement::withGroups);
     }
 

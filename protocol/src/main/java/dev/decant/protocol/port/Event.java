@@ -38,6 +38,10 @@ public enum Event {
     REMAINS_KEPT,
     /** A folder from before a collection has documents that the table lacks, and stays in {@code aside/}. */
     OLD_FOLDER_KEPT,
+    /** A replica cannot read its bucket, or an object there is missing or damaged. */
+    ARCHIVE_UNREADABLE,
+    /** Those of an archive's purged shard. */
+    OBJECTS_DELETED,
     SUCCESSOR_NAMED,
     /** An operator's word admits it before it has joined. The subject is its replica. */
     SUCCESSOR_VOUCHED_FOR,

@@ -15,6 +15,7 @@ import dev.decant.sim.check.InvariantChecker.Owner;
 import dev.decant.sim.nodes.DiskImage;
 import dev.decant.sim.nodes.Folder;
 import dev.decant.sim.nodes.Member;
+import dev.decant.sim.nodes.SimulatedBucket;
 import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.store.Call;
 import dev.decant.store.format.Group;
@@ -135,6 +136,12 @@ public final class ErasureChecker {
                             shard.storage().compareTo(target.id()) < 0,
                             order.markerFloor(),
                             entry -> isLastDeletion(owner, entry, order.markerFloor()));
+                    if (left.isEmpty() && shard.storage().compareTo(target.id()) < 0) {
+                        SimulatedBucket bucket = world.nodes().bucket();
+                        left = bucket.archived(member.id().site(), shard).stream()
+                                .filter(it -> !bucket.mayHaveLandedLate(it))
+                                .toList();
+                    }
                     if (!left.isEmpty() && !isRemoved(member.node())) {
                         throw new Violation(
                                 "erased",

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /** What a long campaign must reach at least once, and some story too: every event that is not left out here. */
 public final class RarePaths {
-    /** Bugs, and what is left to stories: damage stops a move until an operator acts, and few runs race a file with a write. */
+    /** Bugs, and what is left to stories: damage stops a move until an operator acts, few runs race a file with a write, and only some seeds have archives. */
     private static final Set<Event> NOT_DRAWN = Set.of(
             Event.INVARIANT_BROKEN,
             Event.FACT_UNREADABLE,
@@ -18,6 +18,8 @@ public final class RarePaths {
             Event.MARKERS_KEPT,
             Event.LEVEL_RAISED,
             Event.OLD_FOLDER_KEPT,
+            Event.ARCHIVE_UNREADABLE,
+            Event.OBJECTS_DELETED,
             Event.FILE_BUILT_AGAIN);
 
     private RarePaths() {}

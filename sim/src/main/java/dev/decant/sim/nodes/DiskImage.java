@@ -17,20 +17,27 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a folder holds at one moment.
  *
  * @param syncs how many writes have made it, as RocksDB's sequence number counts them
+ * @param bucket if it is an archive's
  */
-public record DiskImage(ByteTree rows, ByteTree log, ByteTree state, long syncs) implements DiskSnapshot {
-    public static final DiskImage EMPTY = new DiskImage(ByteTree.EMPTY, ByteTree.EMPTY, ByteTree.EMPTY, 0);
+public record DiskImage(
+        ByteTree rows,
+        ByteTree log,
+        ByteTree state,
+        long syncs,
+        @Nullable SimulatedBucket bucket) implements DiskSnapshot {
+    public static final DiskImage EMPTY = new DiskImage(ByteTree.EMPTY, ByteTree.EMPTY, ByteTree.EMPTY, 0, null);
 
     /** Sorts after every key. */
     static final byte[] END = HexFormat.of().parseHex("ff".repeat(32));
 
     DiskImage after(List<DiskBatch.Change> changes) {
-        DiskImage image = new DiskImage(rows, log, state, syncs + 1);
+        DiskImage image = new DiskImage(rows, log, state, syncs + 1, bucket);
         for (DiskBatch.Change change : changes) {
             if (change instanceof DiskBatch.Put it) {
                 image = image.with(it.column(), tree -> tree.put(it.key(), it.value()));
@@ -44,9 +51,17 @@ public record DiskImage(ByteTree rows, ByteTree log, ByteTree state, long syncs)
         return image;
     }
 
+    DiskImage over(@Nullable SimulatedBucket objects) {
+        return new DiskImage(rows, log, state, syncs, objects);
+    }
+
+    private DiskSnapshot whole() {
+        return bucket == null ? this : bucket.withBlocks(this);
+    }
+
     /** A bare claim is no row to a client. */
     public Optional<Row> row(Shard shard, Key key) {
-        return ReplicaSnapshot.rowOf(this, shard, key).filter(row -> row.micros() >= 0);
+        return ReplicaSnapshot.rowOf(whole(), shard, key).filter(row -> row.micros() >= 0);
     }
 
     /** Of a damaged folder, in which a row's head may have outlived its document. */
@@ -59,11 +74,11 @@ public record DiskImage(ByteTree rows, ByteTree log, ByteTree state, long syncs)
     }
 
     Optional<Row> loggedRow(Shard shard, Key key) {
-        return row(shard, key).filter(row -> ReplicaSnapshot.isLogged(this, shard, key));
+        return row(shard, key).filter(row -> ReplicaSnapshot.isLogged(whole(), shard, key));
     }
 
     public List<Row> rows(Shard shard, HashRange range) {
-        return ReplicaSnapshot.rowsOf(this, shard, range).stream()
+        return ReplicaSnapshot.rowsOf(whole(), shard, range).stream()
                 .filter(row -> row.micros() >= 0)
                 .toList();
     }
@@ -80,9 +95,9 @@ public record DiskImage(ByteTree rows, ByteTree log, ByteTree state, long syncs)
 
     private DiskImage with(Disk.Column column, UnaryOperator<ByteTree> change) {
         return switch (column) {
-            case ROWS -> new DiskImage(change.apply(rows), log, state, syncs);
-            case LOG -> new DiskImage(rows, change.apply(log), state, syncs);
-            case STATE -> new DiskImage(rows, log, change.apply(state), syncs);
+            case ROWS -> new DiskImage(change.apply(rows), log, state, syncs, bucket);
+            case LOG -> new DiskImage(rows, change.apply(log), state, syncs, bucket);
+            case STATE -> new DiskImage(rows, log, change.apply(state), syncs, bucket);
         };
     }
 

@@ -157,6 +157,12 @@ public final class Folder {
     void sync(List<DiskBatch.Change> changes) {
         DiskImage before = image;
         image = image.after(changes);
+        if (image.bucket() == null
+                && !Group.isCatalog(replica.group())
+                && drive.backend instanceof SimulatedStore store
+                && store.hasArchive()) {
+            image = image.over(store.bucket());
+        }
         for (DiskBatch.Change change : changes) {
             if (change instanceof DiskBatch.Delete gone && gone.column() == Disk.Column.ROWS) {
                 before.get(gone.column(), gone.key())

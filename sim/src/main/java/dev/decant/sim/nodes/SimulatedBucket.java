@@ -4,8 +4,13 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.sim.machine.EventQueue;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.SeededRandom;
+import dev.decant.store.archive.ArchiveNames;
+import dev.decant.store.archive.BlockReader;
+import dev.decant.store.format.Shard;
 import dev.decant.store.port.Bucket;
 import dev.decant.store.port.Buckets;
+import dev.decant.store.port.DiskSnapshot;
+import dev.decant.store.replica.ReplicaSnapshot;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bucket {@code main}, which all sites share. Its calls are slow and overtake each other. With faults they also fail, before or after
@@ -26,16 +32,21 @@ import java.util.function.Supplier;
 public final class SimulatedBucket {
     public static final String NAME = "main";
 
+    public static final String ARCHIVES = "archive/";
+
     private static final Duration LEAST = Duration.ofMillis(1);
 
     private final EventQueue timeline;
     private final SeededRandom random;
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final Set<String> spoiled = new TreeSet<>();
+    private final Set<String> hidden = new TreeSet<>();
     private Duration slowest = Duration.ofMillis(20);
     private double failures;
     private boolean isDown;
     private long puts;
+    private boolean refusesDeletes;
+    private final Map<String, Integer> unanswered = new TreeMap<>();
 
     public SimulatedBucket(EventQueue timeline, SeededRandom random) {
         this.timeline = timeline;
@@ -56,9 +67,51 @@ public final class SimulatedBucket {
         return List.copyOf(objects.keySet());
     }
 
+    /** The objects that have archives' rows. */
+    public List<String> archived() {
+        return objects.keySet().stream()
+                .filter(it -> it.startsWith(ARCHIVES) && it.contains("/rows/"))
+                .toList();
+    }
+
+    public List<String> archived(String site, Shard shard) {
+        String folder = new ArchiveNames(0, site, shard.group()).folderOf(shard);
+        String ofAnyCluster = folder.substring(folder.indexOf('/', ARCHIVES.length()));
+        return archived().stream().filter(it -> it.contains(ofAnyCluster)).toList();
+    }
+
+    /** Whether a put of it has failed, or its node has died before it heard the answer. Nothing can wait for such a put. */
+    public boolean mayHaveLandedLate(String name) {
+        return unanswered.containsKey(name);
+    }
+
+    /** As another cluster would. */
+    public void plant(String name) {
+        objects.put(name, new byte[1]);
+    }
+
     /** How many have landed. */
     public long puts() {
         return puts;
+    }
+
+    public long bytesUnder(String folder) {
+        return objects.subMap(folder, folder + Character.MAX_VALUE).values().stream()
+                .mapToLong(it -> it.length)
+                .sum();
+    }
+
+    /** Archives are told that there is no such object, until {@link #showAll}. */
+    public void hide(String name) {
+        hidden.add(name);
+    }
+
+    public void refuseDeletes(boolean refuses) {
+        refusesDeletes = refuses;
+    }
+
+    public void showAll() {
+        hidden.clear();
     }
 
     public void lose(String name) {
@@ -78,8 +131,34 @@ public final class SimulatedBucket {
         return spoiled.stream().anyMatch(failure::contains);
     }
 
-    public Buckets seenFrom(Machine machine) {
-        return new Buckets(new TreeMap<>(Map.of(NAME, new Client(machine))), Buckets.NONE.compressor());
+    public Buckets seenFrom(Machine mover) {
+        return seenFrom(mover, null);
+    }
+
+    Buckets seenFrom(Machine machine, @Nullable SimulatedWorkers workers) {
+        return new Buckets(new TreeMap<>(Map.of(NAME, new Client(machine, workers))), Buckets.NONE.compressor());
+    }
+
+    private Optional<byte[]> rangeOf(String name, long offset, int length) {
+        return Optional.ofNullable(objects.get(name))
+                .map(it -> Arrays.copyOfRange(
+                        it, (int) Math.min(it.length, offset), (int) Math.min(it.length, offset + length)));
+    }
+
+    /** For checkers, whom no fault keeps from what is there. An object that is gone has no rows. */
+    DiskSnapshot withBlocks(DiskSnapshot disk) {
+        BlockReader.Listener lenient = new BlockReader.Listener() {
+            @Override
+            public void failed(Unavailable failure) {}
+
+            @Override
+            public boolean foundDeleted(String object) {
+                return true;
+            }
+        };
+        BlockReader.Source source = (name, offset, length) ->
+                () -> name.contains("/purged/") ? Optional.of(new byte[1]) : rangeOf(name, offset, length);
+        return ReplicaSnapshot.withBlocks(disk, new BlockReader(source, Buckets.NONE.compressor(), lenient));
     }
 
     private List<Bucket.Entry> entriesIn(String folder) {
@@ -97,24 +176,42 @@ public final class SimulatedBucket {
     private final class Client implements Bucket {
         private final Machine machine;
 
-        Client(Machine machine) {
+        private final @Nullable SimulatedWorkers workers;
+
+        Client(Machine machine, @Nullable SimulatedWorkers workers) {
+            this.workers = workers;
             this.machine = machine;
         }
 
         @Override
         public CompletableFuture<Void> put(String name, byte[] bytes) {
+            unanswered.merge(name, 1, Integer::sum);
             return call(() -> {
                         objects.put(name, bytes.clone());
                         return ++puts;
                     })
-                    .thenAccept(put -> {});
+                    .thenAccept(
+                            put -> unanswered.computeIfPresent(name, (same, count) -> count == 1 ? null : count - 1));
         }
 
         @Override
         public CompletableFuture<Optional<byte[]>> get(String name, long offset, int length) {
-            return call(() -> Optional.ofNullable(objects.get(name))
-                    .map(it -> Arrays.copyOfRange(
-                            it, (int) Math.min(it.length, offset), (int) Math.min(it.length, offset + length))));
+            return call(() -> rangeOf(name, offset, length));
+        }
+
+        /** A simulated worker does not wait, so it takes no time. */
+        @Override
+        public Supplier<Optional<byte[]>> fetch(String name, long offset, int length) {
+            Optional<byte[]> got = hidden.contains(name) ? Optional.empty() : rangeOf(name, offset, length);
+            boolean fails = isDown || random.chance(failures);
+
+            return () -> {
+                Objects.requireNonNull(workers).expectOffTheLoop();
+                if (fails) {
+                    throw new Unavailable("bucket " + NAME + ": no answer");
+                }
+                return got;
+            };
         }
 
         @Override
@@ -124,6 +221,9 @@ public final class SimulatedBucket {
 
         @Override
         public CompletableFuture<Void> delete(String name) {
+            if (refusesDeletes) {
+                return CompletableFuture.failedFuture(new Unavailable("bucket " + NAME + ": it answers 403"));
+            }
             return call(() -> Optional.ofNullable(objects.remove(name))).thenAccept(deleted -> {});
         }
 

@@ -206,7 +206,8 @@ public final class SimulatedNode {
                         drive.mount(workers),
                         workers,
                         store.eventsOf(machine),
-                        store.bucket().seenFrom(machine)),
+                        store.bucket().seenFrom(machine, workers),
+                        workers),
                 self,
                 store.accessOf(self),
                 store.shape().limits());

@@ -100,6 +100,7 @@ public final class SimulatedStore extends Backend {
 
     private final SimulatedBucket bucket;
     private boolean hasLatecomerJoined;
+    private boolean hasArchive;
 
     public SimulatedStore(
             EventQueue timeline,
@@ -131,6 +132,15 @@ public final class SimulatedStore extends Backend {
     /** Before {@link #found}. The cluster begins as one that release 0.6.0 has made. */
     public void foundAtOldLevel() {
         founding = Release.UNTOLD;
+    }
+
+    /** Before {@link #found}. The placement {@code cold} is an archive. */
+    public void archiveCold() {
+        hasArchive = true;
+    }
+
+    public boolean hasArchive() {
+        return hasArchive;
     }
 
     public List<String> founders() {
@@ -193,7 +203,8 @@ public final class SimulatedStore extends Backend {
                                 .toList(),
                         CATALOG,
                         shape.placements().stream()
-                                .map(name -> new Placement(name, name.equals("cold"), false))
+                                .map(name -> new Placement(name, name.equals("cold"), false)
+                                        .inBucket(hasArchive && name.equals("cold") ? SimulatedBucket.NAME : ""))
                                 .toList());
     }
 

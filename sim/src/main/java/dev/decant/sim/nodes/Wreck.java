@@ -29,7 +29,7 @@ record Wreck(DiskImage shown, boolean hasHoles, boolean mayHideItsEnd, int readE
             });
         }
         return new Wreck(
-                deleted.after(intact.changes()),
+                deleted.after(intact.changes()).over(image.bucket()),
                 !withHoles.isEmpty(),
                 withHoles.contains(Disk.Column.LOG) && withHoles.contains(Disk.Column.STATE),
                 readErrors);

@@ -98,9 +98,12 @@ final class BackupTraffic {
     }
 
     private void spoilAnObject() {
-        if (!bucket.names().isEmpty()) {
+        List<String> saved = bucket.names().stream()
+                .filter(it -> !it.startsWith(SimulatedBucket.ARCHIVES))
+                .toList();
+        if (!saved.isEmpty()) {
             Consumer<String> fault = random.chance(0.5) ? bucket::lose : bucket::damage;
-            fault.accept(random.pick(bucket.names()));
+            fault.accept(random.pick(saved));
         }
     }
 

@@ -91,6 +91,17 @@ record SmallStoreLimits(
         return pageBytes < StoreLimits.STANDARD.pageBytes() && logBytes < StoreLimits.STANDARD.logBytes();
     }
 
+    /** From one row to all that a shard has. */
+    @Override
+    public int archiveBlockBytes() {
+        return 60 * leafRows;
+    }
+
+    @Override
+    public Duration archiveSweepEvery() {
+        return ofSeconds(40);
+    }
+
     @Override
     public Duration endedRowsStay() {
         return ofMinutes(2);

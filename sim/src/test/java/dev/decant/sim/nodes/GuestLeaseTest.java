@@ -14,7 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class GuestLeaseTest {
-    private static final Group IN_THE_WEST = new Group(Group.FIRST_DRAWN, "far", false, 1, List.of(), List.of("west"));
+    private static final Group IN_THE_WEST =
+            new Group(Group.FIRST_DRAWN, "far", false, 1, List.of(), List.of("west"), "");
 
     @Test
     void aGuestWhoseClockStepsWhileItAsksForItsHostAsksAgain() {

@@ -44,7 +44,12 @@ public final class BackupService {
                         BackupCalls.SAVE,
                         (site, save) -> saves.ask(
                                         save.id(),
-                                        wanted -> new ShardSaver(ports, store.limits(), run, save, wanted)
+                                        wanted -> new ShardSaver(
+                                                        ports.of(run.roster().group()),
+                                                        store.limits(),
+                                                        run,
+                                                        save,
+                                                        wanted)
                                                 .save(transfers, saving))
                                 .thenApply(MaybeSaved::new));
     }

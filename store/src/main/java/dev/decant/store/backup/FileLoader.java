@@ -6,6 +6,8 @@ import dev.decant.protocol.support.Async;
 import dev.decant.store.backup.BackupCalls.LoadFile;
 import dev.decant.store.backup.BackupCalls.Recount;
 import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.port.DamagedObject;
+import dev.decant.store.port.Digests;
 import dev.decant.store.port.NodePorts;
 import dev.decant.store.transfer.Errands;
 import java.nio.ByteBuffer;

@@ -4,6 +4,8 @@ import dev.decant.protocol.row.Row;
 import dev.decant.store.format.Tag;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.port.Buckets;
+import dev.decant.store.port.DamagedObject;
+import dev.decant.store.port.Digests;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

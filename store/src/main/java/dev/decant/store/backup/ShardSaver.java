@@ -115,15 +115,18 @@ final class ShardSaver {
     private CompletableFuture<Void> saveLogged(ReplicaSnapshot snapshot, ReplicaSnapshot.LoggedKeys first) {
         var page = new Object() {
             Iterator<Key> keys = first.keys().iterator();
+            ReplicaSnapshot ahead = snapshot.expecting(shard, first.keys());
             Optional<LogVector> next = first.next();
         };
         return Async.repeatWhile(() -> page.keys.hasNext() || page.next.isPresent(), () -> {
             if (page.keys.hasNext()) {
                 Iterator<Key> keys = page.keys;
-                return paced(PRIORITY, () -> fileOf(snapshot, keys)).thenCompose(this::put);
+                ReplicaSnapshot ahead = page.ahead;
+                return paced(PRIORITY, () -> fileOf(ahead, keys)).thenCompose(this::put);
             }
             return keysBeyond(snapshot, page.next.orElseThrow()).thenAccept(more -> {
                 page.keys = more.orElseThrow().keys().iterator();
+                page.ahead = snapshot.expecting(shard, more.orElseThrow().keys());
                 page.next = more.orElseThrow().next();
             });
         });

@@ -6,7 +6,7 @@ import dev.decant.store.port.Network;
  * A kind of request, and its answer. Both are {@linkplain Tagged tagged} records.
  *
  * @param code its own for good. 1 to 19 are {@link ReplicaCalls}, 20 to 39 between replicas, 40 to 49 the catalog's, 50 to 79
- *     those of moves, 80 to 99 {@link NodeCalls}, and 210 to 219 those of backups
+ *     those of moves, 80 to 99 {@link NodeCalls}, 210 to 219 those of backups, and 220 to 224 those of archives
  */
 public record Call<Q extends Record, A extends Record>(
         int code,

@@ -80,7 +80,7 @@ public final class Founder {
     }
 
     /** Gives the ids of a new placement's groups, once all of their replicas vote. */
-    public CompletableFuture<List<Long>> makeGroups(String placement, boolean cold, List<String> only) {
+    public CompletableFuture<List<Long>> makeGroups(String placement, boolean cold, List<String> only, String bucket) {
         String ring = PlacementName.parse(placement).ring();
         return store.sites()
                 .thenApply(all -> among(all, only))
@@ -90,7 +90,7 @@ public final class Founder {
                                 .thenApply(each -> new GroupPlanner(nodes, ring, sites, each)
                                         .planBeside(
                                                 List.of(),
-                                                new Group(0, placement, cold, 0, List.of(), only),
+                                                new Group(0, placement, cold, 0, List.of(), only, bucket),
                                                 sites,
                                                 store.loop().random()))))
                 .thenCompose(this::bringUp);

@@ -73,7 +73,8 @@ public final class GroupPlanner {
         existing.forEach(this::count);
         return Stream.generate(() ->
                         plan(random.nextLong(Group.FIRST_DRAWN, 1L << 56), model.placement(), model.cold(), sites))
-                .map(it -> new Group(it.id(), it.placement(), it.cold(), it.seats(), it.holders(), model.only()))
+                .map(it -> new Group(
+                        it.id(), it.placement(), it.cold(), it.seats(), it.holders(), model.only(), model.bucket()))
                 .limit(Math.max(0, groupsWanted() - existing.size()))
                 .toList();
     }

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param holders all that have ever been named, in the order of their ids
  * @param only the sites that hold it, for good, or none if every site does, also one that is added later. Any other site is a
  *     <em>guest</em>, and uses the replicas of the first of these that is not retired, its <em>host</em>
+ * @param bucket where its replicas keep the rows of fills, if it is an archive's, and else empty. From format level 6 on
  */
 public record Group(
         @Tag(1) long id,
@@ -25,7 +26,8 @@ public record Group(
         @Tag(3) boolean cold,
         @Tag(4) int seats,
         @Tag(5) List<Holder> holders,
-        @Tag(6) List<String> only) {
+        @Tag(6) List<String> only,
+        @Tag(7) String bucket) {
     public static final int FULL_SEATS = 3;
 
     /** The group of the catalog that all sites share. */
@@ -40,7 +42,11 @@ public record Group(
     private static final long FIRST_OF_BALLOTS = 1 << 12;
 
     public Group(long id, String placement, boolean cold, int seats, List<Holder> holders) {
-        this(id, placement, cold, seats, holders, List.of());
+        this(id, placement, cold, seats, holders, List.of(), "");
+    }
+
+    public boolean isArchive() {
+        return !bucket.isEmpty();
     }
 
     /** The group of one site's own catalog, by the site's permanent number. */
@@ -126,6 +132,6 @@ public record Group(
         Map<ReplicaId, Holder> all = new TreeMap<>();
         Stream.concat(holders.stream(), others.stream())
                 .forEach(it -> all.merge(it.id(), it, (one, other) -> one.admitted() ? one : other));
-        return new Group(id, placement, cold, seats, List.copyOf(all.values()), only);
+        return new Group(id, placement, cold, seats, List.copyOf(all.values()), only, bucket);
     }
 }

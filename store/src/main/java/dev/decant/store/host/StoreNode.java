@@ -53,6 +53,10 @@ public final class StoreNode implements Network.Service {
     private final Knocks knocks;
     private final RollCall rollCall;
     private final RowRoom room;
+
+    /** Apart, since a read holds its room while it waits for a bucket. */
+    private final RowRoom roomOfArchives;
+
     private final PeriodicTask learning;
     private final PeriodicTask renewing;
     private final PeriodicTask calling;
@@ -74,11 +78,12 @@ public final class StoreNode implements Network.Service {
         this.ports = ports;
         this.self = self;
         this.room = new RowRoom(limits);
+        this.roomOfArchives = new RowRoom(limits);
         this.store = new StoreClient(ports.loop(), ports.network(), ports.events(), access, limits);
         this.lease = new SiteLease(
                 store, () -> hosted.values().stream().anyMatch(HostedReplica::isToldToGoOn), () -> hasSeenFounding);
         store.quorums().patient().outwaitLags();
-        this.transfers = new Transfers(ports, limits, store.quorums(), store.metadata());
+        this.transfers = new Transfers(ports, limits, store.quorums(), store.metadata(), store.nodes());
         this.replaced = new ReplacedFolders(ports, store, transfers, hosted::remove);
         this.plannedStop = new PlannedStop(store, transfers, () -> List.copyOf(hosted.values()));
         this.unused = new UnusedGroups(store.directory());
@@ -397,7 +402,14 @@ public final class StoreNode implements Network.Service {
                         () -> isRemoved,
                         it -> it.self().id().rank() == 0 && isInFirstRun(it) && unused.canDoWithout(it),
                         roster -> new Replica(new ReplicaContext(
-                                holder, ports, store.limits(), room, store.quorums(), roster, transfers, this::equip)));
+                                holder,
+                                ports.of(group),
+                                store.limits(),
+                                group.isArchive() ? roomOfArchives : room,
+                                store.quorums(),
+                                roster,
+                                transfers,
+                                this::equip)));
                 hosted.put(holder.id(), added);
                 // The word also holds for the replicas that the node could not yet know of.
                 if (wasToldToGoOn && !unlearnt.isEmpty()) {

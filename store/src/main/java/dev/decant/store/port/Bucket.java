@@ -3,6 +3,7 @@ package dev.decant.store.port;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * A store of objects outside the cluster, which every site reaches. Its futures end on the loop, and within a timeout.
@@ -31,6 +32,12 @@ public interface Bucket {
      * @param length at least 1
      */
     CompletableFuture<Optional<byte[]>> get(String name, long offset, int length);
+
+    /**
+     * Like {@link #get}, for a read that a client may be waiting for. Any thread may begin it. The result blocks, and so belongs inside the
+     * {@link Workers} of archives. It gives up within seconds, and at once while the bucket is known to be silent.
+     */
+    Supplier<Optional<byte[]>> fetch(String name, long offset, int length);
 
     /** What lies directly in the folder, in the order of the names. It may name a folder that has become empty. */
     CompletableFuture<List<Entry>> list(String folder);

@@ -46,6 +46,11 @@ public interface Disk {
 
     DiskSnapshot snapshot();
 
+    /** The same without the rows that an archive keeps in a bucket, and so without ever waiting for that. */
+    default Disk local() {
+        return this;
+    }
+
     /**
      * Builds a file for {@link Column#ROWS} of entries in ascending order. It blocks, so it belongs inside {@link Workers}.
      * On a disk that is nearly full it may refuse, with {@code Unavailable}.

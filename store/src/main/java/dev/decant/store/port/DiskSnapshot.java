@@ -1,8 +1,10 @@
 package dev.decant.store.port;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 
 /** A disk at one moment. Reading it blocks, so that belongs inside {@link Workers}. Any thread may close it, also twice. */
 public interface DiskSnapshot extends AutoCloseable {
@@ -29,6 +31,16 @@ public interface DiskSnapshot extends AutoCloseable {
                 from,
                 to,
                 (key, value) -> visitor.test(ByteBuffer.wrap(key.clone()), ByteBuffer.wrap(value.clone())));
+    }
+
+    /** See {@link Disk#local}. Closing either closes both. */
+    default DiskSnapshot local() {
+        return this;
+    }
+
+    /** The same, for one thread at a time that is about to get these keys of rows, in this order. Closing either closes both. */
+    default DiskSnapshot expecting(Supplier<List<byte[]>> rowKeys) {
+        return this;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.decant.store.port;
 
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.store.format.Group;
 
 /** The world as one storage node meets it. */
 public record NodePorts(
@@ -11,4 +12,12 @@ public record NodePorts(
         Disks disks,
         Workers workers,
         EventListener events,
-        Buckets buckets) {}
+        Buckets buckets,
+        Workers workersOfArchives) {
+    /** An archive's replicas have threads of their own, since those wait for a bucket. */
+    public NodePorts of(Group group) {
+        return group.isArchive()
+                ? new NodePorts(loop, network, files, disks, workersOfArchives, events, buckets, workersOfArchives)
+                : this;
+    }
+}

@@ -231,6 +231,16 @@ public interface StoreLimits {
         return Duration.ofDays(14);
     }
 
+    /** Of an archive's rows, before compression. A get fetches one, and a replica keeps about 100 bytes for each. */
+    default int archiveBlockBytes() {
+        return 32 << 10;
+    }
+
+    /** How often an archive's replica lists its shards in the bucket, for objects that a purge has left. */
+    default Duration archiveSweepEvery() {
+        return Duration.ofMinutes(4);
+    }
+
     /**
      * The cap on one replica's logs. With keys of 20 bytes, an entry that has a sync to itself counts 188 bytes, so this holds seven days
      * of 600 writes a second. Entries of one shard that share a sync count down to 62, which makes 1,800.

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -162,8 +163,8 @@ final class Backstop {
         Intake intake = new Intake(core, links, answer);
         // Only what is lacking once the streams have brought all that the peer had logged is a difference.
         return coverage.await(answer.body().vector(), core.limits().callTimeout())
-                .thenCompose(covered -> intake.sift(
-                        Intake.entries(shard, Origin.REPEATED, answer.body().heads())))
+                .thenCompose(covered -> uncovered(shard, answer.body().heads()))
+                .thenCompose(heads -> intake.sift(Intake.entries(shard, Origin.REPEATED, heads)))
                 .thenCompose(sifted -> intake.countSurelyLacking(sifted.lacking())
                         .thenCompose(count -> {
                             if (count > 0 && !core.state().shard(shard).state().isSealed()) {
@@ -177,6 +178,22 @@ final class Backstop {
                             }
                             return intake.obtain(sifted.lacking());
                         }));
+    }
+
+    /** An intake does not see what an archive has in its bucket, and would take all of that to be lacking. */
+    private CompletableFuture<List<RowHead>> uncovered(Shard shard, List<RowHead> heads) {
+        return core.disk().archive().isEmpty()
+                ? CompletableFuture.completedFuture(heads)
+                : core.reader()
+                        .heads(heads.stream()
+                                .map(it -> new PendingRows.Place(shard, it.key()))
+                                .toList())
+                        .thenApply(own -> IntStream.range(0, heads.size())
+                                .filter(i -> own.get(i)
+                                        .filter(it -> it.head().covers(heads.get(i)))
+                                        .isEmpty())
+                                .mapToObj(heads::get)
+                                .toList());
     }
 
     /**

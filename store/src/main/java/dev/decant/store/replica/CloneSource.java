@@ -179,7 +179,7 @@ final class CloneSource {
         List<PeerCalls.Pair> pairs = new ArrayList<>();
         List<PeerCalls.CloneCursor> next = new ArrayList<>(1);
         long[] room = {bytes};
-        snapshot.raw().scan(Clone.COLUMNS.get(at.column()), at.from(), Layout.END, (key, value) -> {
+        snapshot.raw().local().scan(Clone.COLUMNS.get(at.column()), at.from(), Layout.END, (key, value) -> {
             if (room[0] <= 0) {
                 next.add(new PeerCalls.CloneCursor(at.snapshot(), at.column(), key));
                 return false;

@@ -5,6 +5,7 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
+import dev.decant.store.archive.Block;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Provenance;
@@ -116,6 +117,20 @@ final class Commit {
         } else if (!old.row().covers(row)) {
             store(slot, old.row().merge(row), old.logged() == Logged.NEVER ? Logged.NEVER : Logged.EARLIER);
         }
+    }
+
+    /** Like the rows of a fill, they are dropped if the shard is sealed. */
+    void refer(Shard shard, List<Block> blocks) {
+        if (!isSealed(shard)) {
+            know(shard);
+            blocks.forEach(it -> batch.put(Column.ROWS, Layout.blockKey(it.last()), Tagged.encode(it)));
+        }
+    }
+
+    /** Of a sealed shard. */
+    void dropBlocks(Shard shard) {
+        Layout.Span rows = Layout.spans(shard).get(0);
+        batch.deleteRange(Column.ROWS, Layout.blockKey(rows.from()), Layout.blockKey(rows.to()));
     }
 
     void forget(Shard shard, RowHead head) {

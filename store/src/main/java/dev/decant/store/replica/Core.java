@@ -31,7 +31,7 @@ record Core(
     static Core of(ReplicaContext context, GuardedDisk disk, ReplicaState state) {
         RowRoom.Tenant room = context.room().new Tenant(Group.hasLines(state.group()));
         RowReader reader = new RowReader(disk, context.ports().workers(), room, context.limits());
-        PendingRows pending = new PendingRows(reader, context.limits());
+        PendingRows pending = new PendingRows(reader.local(), context.limits());
         WriteQueue queue = new WriteQueue(context, disk, state, pending, room);
         disk.onClose(() -> {
             room.leave();

@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
@@ -49,14 +50,38 @@ final class DeadlineIndex {
                             ask.from(),
                             new Expiring(ask.from().site(), ask.count() + 1, Key.first(0)),
                             most + 1);
+                    core.disk().archive().ifPresent(any -> mendOverruled(view, ask.shard(), due));
                     return new DeadlineCalls.DueKeys(
                             due.stream().limit(most).map(Expiring::key).toList(),
                             due.stream().skip(most).findFirst(),
                             due.stream()
                                     .limit(most)
-                                    .map(it -> view.bytesOf(ask.shard(), it.key()))
+                                    .map(it -> view.local().bytesOf(ask.shard(), it.key()))
                                     .toList());
                 }));
+    }
+
+    /**
+     * An archive's disk may have a late write with a deadline, which a newer row in the bucket overrules. No expiry would ever take its
+     * entry out of the index, so the newer row is stored on the disk too. It blocks.
+     */
+    private void mendOverruled(RowView view, Shard shard, List<Expiring> due) {
+        RowView ahead = view.expecting(shard, due.stream().map(Expiring::key).toList());
+        for (Expiring entry : due) {
+            ahead.get(shard, entry.key())
+                    .map(StoredRow::row)
+                    .filter(it -> !it.deadline().equals(new Amendments.Deadline(entry.site(), entry.count())))
+                    .ifPresent(row -> core.loop()
+                            .execute(() -> Async.detach(Async.bestEffort(core.queue()
+                                    .submit(
+                                            WriteQueue.Kind.FILL,
+                                            Rows.places(shard, List.of(row)),
+                                            Rows.weight(row),
+                                            commit -> {
+                                                commit.requireUnsealed(shard);
+                                                commit.writeUnlogged(shard, row);
+                                            })))));
+        }
     }
 
     private DeadlineCalls.DueShards due(DeadlineCalls.AskShards ask) {

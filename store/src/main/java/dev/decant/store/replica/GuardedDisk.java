@@ -44,8 +44,13 @@ final class GuardedDisk {
         return open;
     }
 
-    CompletableFuture<List<Optional<byte[]>>> rows(List<byte[]> keys) {
-        return guard(() -> disk.get(Disk.Column.ROWS, keys), false);
+    Optional<ArchiveDisk> archive() {
+        return disk instanceof ArchiveDisk archive ? Optional.of(archive) : Optional.empty();
+    }
+
+    /** @param isLocal see {@link Disk#local} */
+    CompletableFuture<List<Optional<byte[]>>> rows(List<byte[]> keys, boolean isLocal) {
+        return guard(() -> (isLocal ? disk.local() : disk).get(Disk.Column.ROWS, keys), false);
     }
 
     CompletableFuture<Void> write(DiskBatch batch) {
@@ -130,8 +135,21 @@ final class GuardedDisk {
 
     DiskSnapshot snapshot() {
         requireOpen();
-        DiskSnapshot snapshot = blocking(disk::snapshot);
+        return guarded(blocking(disk::snapshot));
+    }
+
+    private DiskSnapshot guarded(DiskSnapshot snapshot) {
         return new DiskSnapshot() {
+            @Override
+            public DiskSnapshot local() {
+                return guarded(snapshot.local());
+            }
+
+            @Override
+            public DiskSnapshot expecting(Supplier<List<byte[]>> rowKeys) {
+                return guarded(snapshot.expecting(rowKeys));
+            }
+
             @Override
             public Optional<byte[]> get(Disk.Column column, byte[] key) {
                 return blocking(() -> snapshot.get(column, key));
@@ -242,6 +260,8 @@ final class GuardedDisk {
             } else if (isWrite) {
                 // The disk may have the write, so what is in memory can no longer be trusted to match it.
                 giveUp(cause);
+            } else if (cause instanceof Unavailable ofBucket && disk instanceof ArchiveDisk) {
+                throw ofBucket;
             }
             throw refusal(cause);
         });

@@ -66,19 +66,22 @@ final class Intake {
                 .filter(it -> !core.queue().tail().covers(it.shard, it.head)
                         && !core.state().shard(it.shard).state().isSealed())
                 .toList();
-        return core.reader().heads(open.stream().map(Entry::place).toList()).thenAccept(heads -> {
-            for (int i = 0; i < open.size(); i++) {
-                Entry entry = open.get(i);
-                Key key = entry.head.key();
-                RowReader.Head own = heads.get(i).orElse(null);
-                if (own == null || !own.head().covers(entry.head)) {
-                    into.lacking.add(entry);
-                } else if (own.logged() != StoredRow.Logged.NOW) {
-                    into.unlogged.add(
-                            new Changes(entry.shard, Origin.REPEATED, List.of(Row.claiming(key, 0)), List.of()));
-                }
-            }
-        });
+        return core.reader()
+                .local()
+                .heads(open.stream().map(Entry::place).toList())
+                .thenAccept(heads -> {
+                    for (int i = 0; i < open.size(); i++) {
+                        Entry entry = open.get(i);
+                        Key key = entry.head.key();
+                        RowReader.Head own = heads.get(i).orElse(null);
+                        if (own == null || !own.head().covers(entry.head)) {
+                            into.lacking.add(entry);
+                        } else if (own.logged() != StoredRow.Logged.NOW) {
+                            into.unlogged.add(new Changes(
+                                    entry.shard, Origin.REPEATED, List.of(Row.claiming(key, 0)), List.of()));
+                        }
+                    }
+                });
     }
 
     /** Done once every entry's row is stored and logged here, or its shard is sealed. */

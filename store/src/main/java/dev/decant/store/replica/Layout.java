@@ -32,6 +32,7 @@ import java.util.Optional;
  *                                     flags micros [claim] tag fingerprint length    if the cell lies apart
  *        storage 1 hash key           a cell that lies apart
  *        storage 2 first site count hash key    nothing: the index of deadlines, by the first hash of the shard
+ *        storage 3 hash key           in an archive, the Block whose last row that is
  * LOG    0 log position               the LogChunk that ends there
  *        1 shard log position         nothing: the index by shard
  * STATE  0                            Terms
@@ -61,6 +62,7 @@ final class Layout {
     private static final byte ROW = 0;
     private static final byte CELL = 1;
     private static final byte DEADLINE = 2;
+    private static final byte BLOCK = 3;
     private static final byte CHUNK = 0;
     private static final byte INDEX = 1;
 
@@ -173,6 +175,33 @@ final class Layout {
                 .putLong(key.hash())
                 .put(text)
                 .array();
+    }
+
+    static boolean isRowKey(byte[] key) {
+        return key.length >= KEY_AT && key[STORAGE_BYTES] == ROW;
+    }
+
+    static boolean areRowKeysOfOneStorage(byte[] one, byte[] other) {
+        return isRowKey(one) && isRowKey(other) && Arrays.equals(one, 0, STORAGE_BYTES, other, 0, STORAGE_BYTES);
+    }
+
+    /** Of the block that ends with that row. */
+    static byte[] blockKey(byte[] rowKey) {
+        byte[] key = rowKey.clone();
+        key[STORAGE_BYTES] = BLOCK;
+        return key;
+    }
+
+    /** After all blocks of that row's storage. */
+    static byte[] afterBlocks(byte[] rowKey) {
+        byte[] key = Arrays.copyOf(rowKey, STORAGE_BYTES + 1);
+        key[STORAGE_BYTES] = BLOCK + 1;
+        return key;
+    }
+
+    /** The least key that is greater. */
+    static byte[] after(byte[] key) {
+        return Arrays.copyOf(key, key.length + 1);
     }
 
     static Key keyOf(byte[] rowKey) {

@@ -80,6 +80,10 @@ final class Loader {
         return request.done;
     }
 
+    <T> CompletableFuture<T> at(Optional<WorkPriority> pace, Supplier<T> work) {
+        return workers.at(pace, work);
+    }
+
     void hurryUntil(CompletableFuture<?> end) {
         workers.hurryUntil(end);
     }

@@ -125,6 +125,9 @@ public interface LocalReplica {
 
     Traces traces();
 
+    /** Empty unless its group keeps the rows of fills in a bucket. */
+    Optional<Archive> archive();
+
     /** For a shard that is not filled, before it gets rows. */
     CompletableFuture<Void> learn(Shard shard, Provenance provenance);
 

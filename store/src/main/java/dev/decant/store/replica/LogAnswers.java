@@ -97,12 +97,13 @@ final class LogAnswers {
 
     private ReplicaCalls.Found rows(Snapshot snapshot, ReplicaCalls.Read read) {
         List<Row> rows = new ArrayList<>();
+        Snapshot ahead = snapshot.expecting(read.shard(), read.keys());
         long room = core.limits().pageBytes();
         for (Key key : read.keys()) {
             if (room <= 0) {
                 return new ReplicaCalls.Found(rows, List.of(), Optional.of(key));
             }
-            Optional<Row> row = snapshot.get(read.shard(), key);
+            Optional<Row> row = ahead.get(read.shard(), key);
             row.ifPresent(rows::add);
             room -= row.isPresent() ? Rows.weight(row.get()) : 0;
         }

@@ -63,7 +63,10 @@ final class OwnRemains {
                 .thenCompose(all -> Async.map(
                         all,
                         it -> core.workers()
-                                .now(() -> new RemainsSnapshot(core.state().group(), it))));
+                                .now(() -> new RemainsSnapshot(
+                                        core.state().group(),
+                                        it,
+                                        core.disk().archive().map(ArchiveDisk::readerOfRemains)))));
     }
 
     boolean isTaking() {
@@ -170,7 +173,7 @@ final class OwnRemains {
     }
 
     private CompletableFuture<Void> writeIfLacking(Shard shard, List<Row> rows, List<OthersHeads> others) {
-        return core.reader().heads(Rows.places(shard, rows)).thenCompose(heads -> {
+        return core.reader().local().heads(Rows.places(shard, rows)).thenCompose(heads -> {
             List<Row> lacking = IntStream.range(0, rows.size())
                     .filter(i -> heads.get(i)
                             .filter(it -> it.head().covers(rows.get(i).head()))

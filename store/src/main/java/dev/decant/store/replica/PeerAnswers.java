@@ -36,14 +36,15 @@ final class PeerAnswers {
         handlers.on(PeerCalls.FETCH, (site, fetch) -> {
             boolean withVector =
                     core.isFar(site) && core.context().quorums().level().hasReached(FormatLevel.V4);
-            return core.read(snapshot -> fetch(snapshot, fetch, withVector)).thenApply(fetched -> {
-                core.requireMayTellSeals(site, !fetched.seals().isEmpty());
-                return fetched;
-            });
+            return core.read(snapshot -> fetch(snapshot.local(), fetch, withVector))
+                    .thenApply(fetched -> {
+                        core.requireMayTellSeals(site, !fetched.seals().isEmpty());
+                        return fetched;
+                    });
         });
         handlers.on(
                 PeerCalls.COMPARE,
-                (site, compare) -> core.read(snapshot -> compare(snapshot, compare))
+                (site, compare) -> core.read(snapshot -> compare(snapshot.local(), compare))
                         .thenApply(compared -> {
                             core.requireMayTellSeals(site, compared.sealed());
                             return compared;

@@ -2,6 +2,7 @@ package dev.decant.store.replica;
 
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
+import dev.decant.store.archive.BlockReader;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -26,10 +28,12 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
     private final Set<Shard> named = new TreeSet<>();
     private final Set<Shard> purged = new TreeSet<>();
 
+    private final Optional<BlockReader> blocks;
     private boolean showsALog;
 
     /** Its records and its log both name its shards, and either may be lost. */
-    RemainsSnapshot(long group, Remains remains) {
+    RemainsSnapshot(long group, Remains remains, Optional<BlockReader> blocks) {
+        this.blocks = blocks;
         this.remains = remains;
         remains.scan(Column.STATE, Layout.FIRST, Layout.END, (key, value) -> {
             showsALog |= key[0] == Layout.LOG_STATE;
@@ -98,20 +102,36 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
 
     @Override
     public Optional<Row> get(Shard shard, Key key) {
-        return values(Column.ROWS, Layout.rowKey(shard, key)).stream()
-                .flatMap(value -> row(shard, key, value).stream())
-                .reduce(Row::merge);
+        byte[] rowKey = Layout.rowKey(shard, key);
+        List<byte[]> values = new ArrayList<>(1);
+        scanRows(rowKey, Layout.after(rowKey), (same, value) -> values.add(value));
+        return values.stream().flatMap(value -> row(shard, key, value).stream()).reduce(Row::merge);
     }
 
     /** A key may come several times. */
     @Override
     public void scan(Shard shard, Key from, long to, Predicate<Row> visitor) {
-        remains.scan(
-                Column.ROWS,
+        scanRows(
                 Layout.rowKey(shard, from),
                 Layout.rowKey(shard, Key.first(to)),
                 (key, value) ->
                         row(shard, Layout.keyOf(key), value).map(visitor::test).orElse(true));
+    }
+
+    /** With the rows of an archive's blocks, for it may be the last folder that knows of them. */
+    private void scanRows(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+        if (blocks.isEmpty()) {
+            remains.scan(Column.ROWS, from, to, visitor);
+            return;
+        }
+        BlockIndex index =
+                new BlockIndex((least, end, descending, each) -> remains.scan(Column.ROWS, least, end, each));
+        ArchivedEntries archived = new ArchivedEntries(index, blocks.get(), from, to, false);
+        archived.showBeside(
+                each -> remains.scan(Column.ROWS, from, to, each),
+                visitor,
+                (key, value) ->
+                        archived.take(key).map(it -> visitor.test(key, it)).orElse(true) && visitor.test(key, value));
     }
 
     /** A cell that lies apart may be that of another version, which the row's checksum tells. */

@@ -172,7 +172,8 @@ public final class Replica {
                                             context.self().id(),
                                             roster.group().cold(),
                                             this::fail))
-                            .thenApply(raw -> disk = new GuardedDisk(raw, loop, this::fail))
+                            .thenApply(raw -> disk = new GuardedDisk(
+                                    roster.group().isArchive() ? new ArchiveDisk(raw, context) : raw, loop, this::fail))
                             .whenComplete((guarded, failure) -> opened.complete(null))
                             .thenCompose(this::load),
                     (loaded, failure) -> {

@@ -6,6 +6,7 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
+import dev.decant.store.archive.BlockReader;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
@@ -14,6 +15,7 @@ import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskSnapshot;
 import dev.decant.store.port.Workers;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -29,6 +31,11 @@ public interface ReplicaSnapshot extends AutoCloseable {
     /** Of a folder that no replica has open. It blocks. */
     static ReplicaSnapshot of(long group, DiskSnapshot disk) {
         return new Snapshot(disk, ReplicaState.read(group, disk), Unavailable::new);
+    }
+
+    /** Such a folder of an archive, with the rows that it keeps in a bucket. */
+    static DiskSnapshot withBlocks(DiskSnapshot disk, BlockReader reader) {
+        return new ArchiveSnapshot(disk, reader);
     }
 
     /** One row of such a folder, without reading anything else. */
@@ -74,6 +81,11 @@ public interface ReplicaSnapshot extends AutoCloseable {
     ShardRecord shard(Shard shard);
 
     Optional<Row> get(Shard shard, Key key);
+
+    /** The same, for one thread at a time that is about to get these keys, in this order. In an archive each would else wait for the bucket. */
+    default ReplicaSnapshot expecting(Shard shard, Collection<Key> keys) {
+        return this;
+    }
 
     /**
      * Of the rows with these keys, which ascend, but for those that are found corrupt.

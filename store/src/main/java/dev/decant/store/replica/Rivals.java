@@ -56,7 +56,7 @@ final class Rivals {
     /** It is not paced, since a snapshot that waited out a hold would keep purged rows on the disk. */
     <T> CompletableFuture<T> look(Function<RowView, T> read) {
         isOvertaken = false;
-        return core.reader().atOneMoment(read);
+        return core.reader().local().atOneMoment(read);
     }
 
     /** The keys on the disk that have been queued for a change. */

@@ -25,12 +25,23 @@ final class RowReader {
     private final Workers workers;
     private final RowRoom.Tenant room;
     private final StoreLimits limits;
+    private final boolean isLocal;
 
     RowReader(GuardedDisk disk, Workers workers, RowRoom.Tenant room, StoreLimits limits) {
+        this(disk, workers, room, limits, false);
+    }
+
+    private RowReader(GuardedDisk disk, Workers workers, RowRoom.Tenant room, StoreLimits limits, boolean isLocal) {
+        this.isLocal = isLocal;
         this.disk = disk;
         this.workers = workers;
         this.room = room;
         this.limits = limits;
+    }
+
+    /** For writes and streams, which must never wait for an {@link Archive}'s bucket. */
+    RowReader local() {
+        return new RowReader(disk, workers, room, limits, true);
     }
 
     /** As {@link Layout} has them, and so without the cells that lie apart. Nothing counts them, so it is for a few keys. */
@@ -39,7 +50,7 @@ final class RowReader {
         for (Place place : places) {
             keys.add(Layout.rowKey(place.shard(), place.key()));
         }
-        return keys.isEmpty() ? CompletableFuture.completedFuture(List.of()) : disk.rows(keys);
+        return keys.isEmpty() ? CompletableFuture.completedFuture(List.of()) : disk.rows(keys, isLocal);
     }
 
     /** As many from there on as may be read at once. */
@@ -102,7 +113,8 @@ final class RowReader {
 
     <T> CompletableFuture<T> atOneMoment(Function<RowView, T> read) {
         DiskSnapshot snapshot = disk.snapshot();
-        return Async.call(() -> workers.now(() -> read.apply(new RowView(snapshot, disk::damaged))))
+        return Async.call(() -> workers.now(
+                        () -> read.apply(new RowView(isLocal ? snapshot.local() : snapshot, disk::damaged))))
                 .whenComplete((result, failure) -> snapshot.close());
     }
 }

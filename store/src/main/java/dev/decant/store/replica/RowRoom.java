@@ -24,6 +24,8 @@ public final class RowRoom {
         WAIT,
         /** A fill's rows, until they are stored. Their calls have long been answered with a ticket. */
         LOAD,
+        /** The same, while they are made into an object. */
+        ARCHIVE,
         /** A clone's rows, until their file is stored. */
         CLONE,
         /** A carry's page of keys and its page of rows, until the keeper has them. */
@@ -60,6 +62,11 @@ public final class RowRoom {
         /** The same, for the rows of fills at that pace. */
         Share shareForLoads(Optional<WorkPriority> pace) {
             return share(new Use(WriteQueue.Kind.FILL, Purpose.LOAD, isOfCatalog, pace), limits.waitingPieceBytes());
+        }
+
+        /** For the pieces that go to an archive's bucket. */
+        Share shareForArchiving(Optional<WorkPriority> pace) {
+            return share(new Use(WriteQueue.Kind.FILL, Purpose.ARCHIVE, false, pace), limits.waitingPieceBytes());
         }
 
         Share shareForClone() {

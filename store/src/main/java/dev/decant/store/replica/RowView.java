@@ -9,6 +9,7 @@ import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskSnapshot;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -25,6 +26,23 @@ final class RowView {
     RowView(DiskSnapshot snapshot, Function<String, RuntimeException> damaged) {
         this.damaged = damaged;
         this.snapshot = snapshot;
+    }
+
+    /** See {@link DiskSnapshot#local}. */
+    RowView local() {
+        return new RowView(snapshot.local(), damaged);
+    }
+
+    /** See {@link DiskSnapshot#expecting}. */
+    RowView expecting(Shard shard, Collection<Key> keys) {
+        return new RowView(
+                snapshot.expecting(
+                        () -> keys.stream().map(it -> Layout.rowKey(shard, it)).toList()),
+                damaged);
+    }
+
+    DiskSnapshot raw() {
+        return snapshot;
     }
 
     Optional<StoredRow> get(Shard shard, Key key) {

@@ -38,6 +38,7 @@ final class Run implements LocalReplica {
     private final Coverage coverage;
     private final ShardSizes sizes;
     private final Loader loader;
+    private final Optional<Archive> archive;
     private final Links links;
     private final Follower follower;
     private final MissedFills fills;
@@ -58,6 +59,7 @@ final class Run implements LocalReplica {
         ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> 1);
         sizes = new ShardSizes(core, turns);
         loader = new Loader(core);
+        archive = core.disk().archive().map(it -> new Archive(core, it, loader, handlers));
         links = new Links(core);
         follower = new Follower(core, links, coverage);
         subscriptions = new Subscriptions(
@@ -315,6 +317,11 @@ final class Run implements LocalReplica {
     @Override
     public Roster roster() {
         return core.roster();
+    }
+
+    @Override
+    public Optional<Archive> archive() {
+        return archive;
     }
 
     @Override

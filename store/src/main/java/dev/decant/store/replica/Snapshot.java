@@ -12,6 +12,7 @@ import dev.decant.store.format.Tagged;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskSnapshot;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -41,6 +42,25 @@ final class Snapshot implements ReplicaSnapshot, LogView {
         trimmed = state.trimmed();
         heldLogs = state.heldLogs();
         records = state.records();
+    }
+
+    private Snapshot(Snapshot same, RowView view) {
+        snapshot = view.raw();
+        rows = view;
+        vector = same.vector;
+        trimmed = same.trimmed;
+        heldLogs = same.heldLogs;
+        records = same.records;
+    }
+
+    /** See {@link Disk#local}. */
+    Snapshot local() {
+        return new Snapshot(this, rows.local());
+    }
+
+    @Override
+    public Snapshot expecting(Shard shard, Collection<Key> keys) {
+        return new Snapshot(this, rows.expecting(shard, keys));
     }
 
     DiskSnapshot raw() {
@@ -123,8 +143,9 @@ final class Snapshot implements ReplicaSnapshot, LogView {
             return strangersLeft[0] > 0;
         });
         if (strangersLeft[0] <= 0) {
+            DiskSnapshot ahead = expecting(shard, rest).snapshot;
             rest.forEach(key ->
-                    snapshot.get(Disk.Column.ROWS, Layout.rowKey(shard, key)).ifPresent(it -> add.accept(key, it)));
+                    ahead.get(Disk.Column.ROWS, Layout.rowKey(shard, key)).ifPresent(it -> add.accept(key, it)));
         }
         return heads;
     }

@@ -122,7 +122,7 @@ final class StreamSender {
                     .upTo(mostEntries)
                     .read());
         }
-        return core.read(snapshot -> new BatchReader(snapshot, since, withRows, pageBytes)
+        return core.read(snapshot -> new BatchReader(snapshot.local(), since, withRows, pageBytes)
                 .upTo(mostEntries)
                 .read());
     }

@@ -28,11 +28,13 @@ final class Eraser {
     private final Workbench bench;
     private final LocalReplica run;
     private final Salvage salvage;
+    private final Optional<ObjectSweeper> objects;
 
     /** Those that are under way or done. A new run does them again, as its disk may be another. */
     private final Map<Job, CompletableFuture<Void>> jobs = new HashMap<>();
 
-    Eraser(Workbench bench, Salvage salvage) {
+    Eraser(Workbench bench, Salvage salvage, Optional<ObjectSweeper> objects) {
+        this.objects = objects;
         this.bench = bench;
         this.run = bench.run();
         this.salvage = salvage;
@@ -124,7 +126,9 @@ final class Eraser {
     private CompletableFuture<Void> erase(Erasure ask) {
         return requireNothingKept(ask)
                 .thenCompose(none -> run.cover(ask.vector(), bench.limits().callTimeout()))
-                .thenCompose(covered -> run.traces().erase(ask.shards(), ask.floor()))
+                .thenCompose(
+                        covered -> objects.map(it -> it.empty(ask.shards())).orElseGet(Async::done))
+                .thenCompose(emptied -> run.traces().erase(ask.shards(), ask.floor()))
                 // The first look spares rewriting the files at each try, but a purge may have ended since.
                 .thenCompose(erased -> requireNothingKept(ask));
     }

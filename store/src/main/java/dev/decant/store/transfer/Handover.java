@@ -120,15 +120,17 @@ final class Handover {
     }
 
     private CompletableFuture<Void> writeKeys(List<Key> keys, RowRoom.Share room) {
-        Iterator<Key> rest =
-                keys.stream().filter(key -> range.contains(key.hash())).toList().iterator();
+        List<Key> wanted =
+                keys.stream().filter(key -> range.contains(key.hash())).toList();
+        ReplicaSnapshot ahead = snapshot.expecting(carry.from(), wanted);
+        Iterator<Key> rest = wanted.iterator();
         return Async.repeatWhile(
                 rest::hasNext,
                 () -> paced(() -> {
                             List<Row> rows = new ArrayList<>();
                             for (long bytes = 0;
                                     rest.hasNext() && bytes < bench.limits().pageBytes(); ) {
-                                Optional<Row> row = snapshot.get(carry.from(), rest.next());
+                                Optional<Row> row = ahead.get(carry.from(), rest.next());
                                 row.filter(it -> !settled.has(it)).ifPresent(rows::add);
                                 bytes += row.map(Pages::weightOf).orElse(0L);
                             }

@@ -102,12 +102,13 @@ final class Pages {
     /** The same for some keys of the span, which ascend. */
     static Key lookUp(
             ReplicaSnapshot snapshot, Shard shard, KeySpan span, List<Key> keys, long bytes, Consumer<Row> visitor) {
+        ReplicaSnapshot ahead = snapshot.expecting(shard, keys);
         long left = bytes;
         for (Key key : keys) {
             if (left <= 0) {
                 return key;
             }
-            Optional<Row> row = snapshot.get(shard, key);
+            Optional<Row> row = ahead.get(shard, key);
             row.ifPresent(visitor);
             left -= row.map(Pages::weightOf).orElse(ROW_OVERHEAD);
         }

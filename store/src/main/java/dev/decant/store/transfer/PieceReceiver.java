@@ -19,6 +19,7 @@ import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.port.Disks;
 import dev.decant.store.port.FileImages;
+import dev.decant.store.replica.Archive;
 import dev.decant.store.replica.Glance;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.replica.LocalReplica.Piece;
@@ -90,7 +91,8 @@ final class PieceReceiver {
 
     /** Nearly always, what a load meets was logged. */
     CompletableFuture<TransferCalls.Taken> taken(TransferCalls.AskTaken ask) {
-        if (run.lastLogged(ask.shard()).logs().isEmpty()) {
+        // An archive's blocks hide no row.
+        if (run.lastLogged(ask.shard()).logs().isEmpty() || run.archive().isPresent()) {
             return CompletableFuture.completedFuture(TransferCalls.Taken.NONE);
         }
         return bench.read(Optional.empty(), snapshot -> {
@@ -169,6 +171,15 @@ final class PieceReceiver {
         Optional<Proof> proof = load.proof().filter(it -> it.piece() != StoredPieces.UNPROVEN);
         Function<List<Row>, CompletableFuture<Void>> check =
                 rows -> proof.isEmpty() ? Async.done() : readBack(shard, rows, pace);
+        Optional<Archive> archive = run.archive();
+        if (archive.isPresent()) {
+            return bench.work(Optional.empty(), () -> looseRowsOf(shipment, proof))
+                    .thenCompose(loose -> archive.get().load(shard, shipment.parcels(), loose, pace, check))
+                    .thenApply(readBack -> {
+                        shipment.parcels().forEach(it -> throughput.add(it.bytes()));
+                        return true;
+                    });
+        }
         return Async.forEach(
                         shipment.parcels(),
                         1,

@@ -9,6 +9,7 @@ import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.Handlers;
 import dev.decant.store.call.ReplicaCalls;
+import dev.decant.store.catalog.NodeRegister;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.ReplicaId;
@@ -45,6 +46,7 @@ public final class Transfers implements ShardCopier {
     private final StoreLimits limits;
     private final Quorums quorums;
     private final MetadataStore catalog;
+    private final NodeRegister nodes;
     private final MarkReader marks;
     private final Deliveries deliveries;
     private final Dock dock;
@@ -54,7 +56,8 @@ public final class Transfers implements ShardCopier {
     private final Map<ReplicaId, LocalReplica> runs = new TreeMap<>();
     private final Map<ReplicaId, Leftover> leftovers = new TreeMap<>();
 
-    public Transfers(NodePorts ports, StoreLimits limits, Quorums quorums, MetadataStore catalog) {
+    public Transfers(NodePorts ports, StoreLimits limits, Quorums quorums, MetadataStore catalog, NodeRegister nodes) {
+        this.nodes = nodes;
         this.catalog = catalog;
         this.ports = ports;
         this.limits = limits;
@@ -94,7 +97,8 @@ public final class Transfers implements ShardCopier {
         Carrier carrier = new Carrier(bench, receiver, salvage);
         leftovers.put(run.self().id(), new Leftover(bench, carrier, salvage));
         ErrandDesk desk = new ErrandDesk(run, ports.loop(), limits);
-        new Eraser(bench, salvage).serve(desk);
+        Optional<ObjectSweeper> sweeper = run.archive().map(it -> new ObjectSweeper(bench, it, salvage, nodes));
+        new Eraser(bench, salvage, sweeper).serve(desk);
         desk.on(TransferCalls.SEND, new SentChunks(sender::send)::send);
         desk.on(TransferCalls.LOAD, (load, wanted) -> receiver.load(load));
         desk.on(TransferCalls.VERIFY, receiver::verify);
@@ -106,7 +110,10 @@ public final class Transfers implements ShardCopier {
         Stream.of(TransferCalls.PURGE, ErasureCalls.PURGE_STRAY)
                 .forEach(call -> desk.on(call, (purge, wanted) -> {
                     salvage.purgeIsOrdered(purge);
-                    return carrier.purge(purge, wanted);
+                    return carrier.purge(purge, wanted).thenApply(purged -> {
+                        sweeper.ifPresent(it -> it.hasPurged(purge.from()));
+                        return purged;
+                    });
                 }));
         desk.on(
                 TransferCalls.RESTORE,
@@ -152,6 +159,7 @@ public final class Transfers implements ShardCopier {
                 TransferCalls.SIZES, (site, ask) -> run.sizesOf(ask.shards()).thenApply(TransferCalls.Sizes::new));
         answer(handlers, TransferCalls.INVENTORY, ask -> inventory(run, salvage.unclaimed(), ask));
         salvage.start();
+        sweeper.ifPresent(ObjectSweeper::start);
     }
 
     @Override
@@ -212,7 +220,14 @@ public final class Transfers implements ShardCopier {
     }
 
     private Workbench benchOf(LocalReplica run) {
-        return new Workbench(run, ports, limits, quorums, marks, new Errands(quorums.patient(), limits), catalog);
+        return new Workbench(
+                run,
+                ports.of(run.roster().group()),
+                limits,
+                quorums,
+                marks,
+                new Errands(quorums.patient(), limits),
+                catalog);
     }
 
     private static <Q extends Record, A extends Record> void answer(

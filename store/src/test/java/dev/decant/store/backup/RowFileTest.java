@@ -8,6 +8,8 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
 import dev.decant.store.port.Buckets;
+import dev.decant.store.port.DamagedObject;
+import dev.decant.store.port.Digests;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -6,6 +6,7 @@ import dev.decant.store.format.LogVector;
 import dev.decant.store.port.Disk.Column;
 import dev.decant.store.port.StoreLimits;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class RemainsSnapshotTest {
@@ -38,6 +39,7 @@ class RemainsSnapshotTest {
     }
 
     private boolean showsAllBeyond(LogVector since) {
-        return !new RemainsSnapshot(TestGroup.ID, new DamagedFolder(disk.snapshot())).mayHideMoreThan(since, List.of());
+        return !new RemainsSnapshot(TestGroup.ID, new DamagedFolder(disk.snapshot()), Optional.empty())
+                .mayHideMoreThan(since, List.of());
     }
 }

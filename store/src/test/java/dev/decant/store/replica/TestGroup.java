@@ -265,7 +265,7 @@ final class TestGroup implements GroupViews {
             Network network = network(process, () -> isSilent);
             replica = new Replica(new ReplicaContext(
                     self,
-                    new NodePorts(process, network, null, disk, disk, TestGroup.this::record, Buckets.NONE),
+                    new NodePorts(process, network, null, disk, disk, TestGroup.this::record, Buckets.NONE, disk),
                     limits,
                     room.get(),
                     new Quorums(

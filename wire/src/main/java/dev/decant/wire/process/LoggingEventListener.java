@@ -57,6 +57,7 @@ public final class LoggingEventListener implements EventListener {
                     DISK_FAILED,
                     REPLICA_SET_ASIDE,
                     REMAINS_KEPT,
+                    ARCHIVE_UNREADABLE,
                     REPLICAS_DIFFERED -> Level.ERROR;
             case LEASE_LAPSED, HANDSHAKE_OUTWAITED, STEP_FAILED, ORDER_VOID -> Level.WARN;
             case READ_REPAIRED,

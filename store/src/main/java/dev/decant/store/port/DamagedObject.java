@@ -1,4 +1,4 @@
-package dev.decant.store.backup;
+package dev.decant.store.port;
 
 import dev.decant.protocol.port.ExpectedFailure;
 

@@ -1,0 +1,239 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.store.archive.ArchiveNames;
+import dev.decant.store.archive.Block;
+import dev.decant.store.archive.BlockReader;
+import dev.decant.store.archive.ObjectBuilder;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.Handlers;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.Tag;
+import dev.decant.store.port.Bucket;
+import dev.decant.store.port.Network;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * What a replica of an archive does with its bucket. A fill's rows go there, and the disk keeps only the {@link Block}s that say where.
+ * Every other row is stored on the disk, and reads merge the two.
+ *
+ * <p>So the disk by itself is like that of a replica which has yet to get the fill. Writes, streams, joins and clones work on such a
+ * disk, and never read the bucket: an outage or a lost object stops no replication. No rule of quorums, logs or rollback changes.
+ */
+public final class Archive {
+    /** A piece takes the heap as rows, as blocks, and as the object that is read back. */
+    private static final int HEAP_A_BYTE_OF_FILES = 6;
+
+    record AskBlocks(
+            @Tag(1) Shard shard, @Tag(2) Key first, @Tag(3) Key last) {
+        Layout.Span span() {
+            return new Layout.Span(Layout.rowKey(shard, first), Layout.after(Layout.rowKey(shard, last)));
+        }
+    }
+
+    record Blocks(@Tag(1) List<Block> blocks) {}
+
+    /** Those of a replica that overlap the rows of one piece. */
+    static final Call<AskBlocks, Blocks> BLOCKS =
+            new Call<>(220, "blocks", Call.Callee.REPLICA, Network.Lane.BULK, AskBlocks.class, Blocks.class);
+
+    private final Core core;
+    private final Loader loader;
+    private final BlockReader reader;
+    private final ArchiveNames names;
+
+    /** No two blocks may overlap, so the look for them and their writing go one piece at a time. */
+    private final ConcurrencyLimiter referring = new ConcurrencyLimiter(() -> 1);
+
+    private final List<Shard> uploading = new ArrayList<>();
+    private final Set<Shard> givingUp = new HashSet<>();
+
+    Archive(Core core, ArchiveDisk disk, Loader loader, Handlers handlers) {
+        this.core = core;
+        this.loader = loader;
+        this.reader = disk.reader();
+        this.names = new ArchiveNames(
+                core.roster().cluster(), core.self().site(), core.state().group());
+        disk.whenFoundDeleted(object -> names.shardOf(object).ifPresent(this::giveUp));
+        handlers.on(BLOCKS, (site, ask) -> ownBlocks(ask).thenApply(Blocks::new));
+    }
+
+    public ArchiveNames names() {
+        return names;
+    }
+
+    public Bucket bucket() {
+        return core.context().ports().buckets().named(core.roster().group().bucket());
+    }
+
+    /** Whether this run may yet put an object of the shard. None begins once the shard is sealed. */
+    public boolean isUploading(Shard shard) {
+        return uploading.contains(shard);
+    }
+
+    /** Stores one piece of a fill, and gives all of its rows in the order of their keys to the check. */
+    public CompletableFuture<Void> load(
+            Shard shard,
+            List<Parcel> parcels,
+            List<Row> loose,
+            Optional<WorkPriority> pace,
+            Function<List<Row>, CompletableFuture<Void>> check) {
+        core.queue().requireRoom();
+        loader.fills().hasLoaded(shard);
+        Optional<WorkPriority> begun = pace.map(WorkPriority::onceBegun);
+        RowRoom.Share room = core.room().shareForArchiving(pace);
+        long bytes =
+                HEAP_A_BYTE_OF_FILES * parcels.stream().mapToLong(Parcel::bytes).sum();
+        return room.await(bytes)
+                // A shard must have its record before it has an object, or nobody would ever delete that.
+                .thenCompose(granted -> core.queue().submit(commit -> commit.know(shard)))
+                .thenCompose(known -> loader.at(begun, () -> rowsOf(shard, parcels, loose)))
+                .thenCompose(rows -> rows.isEmpty() || isSealed(shard)
+                        ? Async.done()
+                        : store(shard, rows, begun)
+                                .thenCompose(stored -> isSealed(shard) ? Async.done() : check.apply(rows)))
+                .whenComplete((done, failure) -> room.close());
+    }
+
+    /** It blocks. */
+    private List<Row> rowsOf(Shard shard, List<Parcel> parcels, List<Row> loose) {
+        List<Row> rows = new ArrayList<>(loose);
+        for (Parcel parcel : parcels) {
+            RowSum.Counter unpacked = new RowSum.Counter();
+            for (Row row : parcel.unpack(core.disk().images())) {
+                if (row.isIntact()) {
+                    unpacked.add(new Glance.Whole(row));
+                }
+                rows.add(row);
+            }
+            if (!unpacked.sum().equals(parcel.sum())) {
+                throw new Unavailable("a file of a copy does not have the rows that its builder has read");
+            }
+        }
+        rows.sort(Comparator.comparing(Row::key));
+        Rows.requireWithin(shard, rows);
+        return rows;
+    }
+
+    private CompletableFuture<Void> store(Shard shard, List<Row> rows, Optional<WorkPriority> pace) {
+        AskBlocks ask = new AskBlocks(
+                shard, rows.get(0).key(), rows.get(rows.size() - 1).key());
+        return neighboursBlocks(ask)
+                .thenCompose(offered -> ownBlocks(ask)
+                        .thenCompose(own -> loader.at(pace, () -> {
+                            ArchivePlan.Maker plan = new ArchivePlan.Maker(shard, rows, reader);
+                            plan.passOver(own);
+                            offered.forEach(plan::borrowFrom);
+                            return plan.finish(
+                                    core.context().ports().buckets().compressor(),
+                                    core.limits().archiveBlockBytes(),
+                                    names.folderOf(shard));
+                        })))
+                .thenCompose(plan -> plan.object()
+                        .map(it -> upload(shard, it))
+                        .orElseGet(Async::done)
+                        .thenCompose(uploaded -> referring.pass(() -> refer(ask, plan.blocks())))
+                        .thenCompose(isReferred -> {
+                            if (!isReferred) {
+                                // Another load of these keys has got in between, and the next plan will know of it.
+                                return isSealed(shard) ? Async.done() : store(shard, rows, pace);
+                            }
+                            return plan.left().isEmpty()
+                                    ? Async.done()
+                                    : loader.load(List.of(new LocalReplica.Piece(shard, plan.left())), pace);
+                        }));
+    }
+
+    private CompletableFuture<List<Block>> ownBlocks(AskBlocks ask) {
+        return core.read(snapshot -> BlockIndex.of(snapshot.raw()).within(ask.span()));
+    }
+
+    /** Of those that answer soon. */
+    private CompletableFuture<List<List<Block>>> neighboursBlocks(AskBlocks ask) {
+        String folder = names.folderOf(ask.shard);
+        return Async.map(
+                core.context().neighbours(),
+                it -> core.peers()
+                        .call(it, BLOCKS, ask, core.limits().probeEvery())
+                        .handle((answer, silent) -> silent != null
+                                ? List.of()
+                                : answer.body().blocks.stream()
+                                        .filter(block -> block.object().startsWith(folder))
+                                        .toList()));
+    }
+
+    /**
+     * A disk refers only to an object that its replica has read back whole. The first look also fails soon while the bucket is down,
+     * where a put would keep the piece's sender waiting.
+     */
+    private CompletableFuture<Void> upload(Shard shard, ObjectBuilder.Built object) {
+        Bucket bucket = bucket();
+        Supplier<CompletableFuture<Boolean>> isThere = () -> core.workers()
+                .now(() -> bucket.fetch(object.name(), 0, object.bytes().length + 1)
+                        .get()
+                        .filter(it -> Arrays.equals(it, object.bytes()))
+                        .isPresent());
+        return isThere.get().thenCompose(wasThere -> {
+            if (wasThere || isSealed(shard) || !core.isOpen()) {
+                return Async.done();
+            }
+            uploading.add(shard);
+            return bucket.put(object.name(), object.bytes())
+                    .whenComplete((put, failure) -> uploading.remove(shard))
+                    .thenCompose(put -> isThere.get())
+                    .thenAccept(isWhole -> {
+                        if (!isWhole) {
+                            throw new Unavailable(
+                                    "the bucket does not give back the object " + object.name() + " as it was put");
+                        }
+                    });
+        });
+    }
+
+    /** Says whether it has. */
+    private CompletableFuture<Boolean> refer(AskBlocks ask, List<Block> blocks) {
+        return core.read(snapshot -> {
+                    BlockIndex index = BlockIndex.of(snapshot.raw());
+                    return blocks.stream()
+                            .noneMatch(it -> index.within(it.first(), Layout.after(it.last()), false)
+                                    .hasNext());
+                })
+                .thenCompose(isVacant -> !isVacant
+                        ? CompletableFuture.completedFuture(false)
+                        : core.queue()
+                                .submit(WriteQueue.Kind.FILL, List.of(), 0, commit -> commit.refer(ask.shard, blocks))
+                                .thenApply(synced -> true));
+    }
+
+    private boolean isSealed(Shard shard) {
+        return core.state().shard(shard).state().isSealed();
+    }
+
+    /**
+     * This disk is an old one, as its site has purged the shard and deleted its objects. What they had was carried then. It seals the shard
+     * first, in a sync of its own, or a client could read it without them. Its own rows are then carried like any old disk's.
+     */
+    private void giveUp(Shard shard) {
+        if (core.isOpen() && givingUp.add(shard)) {
+            Async.whenEnded(
+                    core.queue()
+                            .submit(commit -> commit.seal(shard))
+                            .thenCompose(synced -> core.queue().submit(commit -> commit.dropBlocks(shard))),
+                    (done, failure) -> givingUp.remove(shard));
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package dev.decant.store.transfer;
+
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.archive.ArchiveNames;
+import dev.decant.store.call.Call;
+import dev.decant.store.catalog.NodeRegister;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.format.Tag;
+import dev.decant.store.port.Bucket;
+import dev.decant.store.port.Network;
+import dev.decant.store.replica.Archive;
+import dev.decant.store.replica.LocalReplica;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Deletes the objects of an archive's purged shards, for one run of a replica. All three replicas do, so it needs no leader.
+ *
+ * <p>A shard's objects go only once every replica of this site has purged it, and so has carried what it had, and none has a folder in
+ * {@code aside/} that may refer to them. A tombstone goes first. It tells a disk that returns later that the objects are not lost, and lets
+ * any replica delete what a late put has left. In every other case the objects stay, also if no replica knows their shard.
+ */
+final class ObjectSweeper {
+    private static final int SHARDS_AT_ONCE = 4;
+    private static final int DELETES_AT_ONCE = 4;
+    private static final int MOST_DOUBLINGS = 5;
+
+    record Purged(@Tag(1) boolean isPurged) {}
+
+    record AskPurged(@Tag(1) Shard shard) {}
+
+    static final Call<AskPurged, Purged> NEEDS_NO_OBJECT =
+            new Call<>(221, "needs-no-object", Call.Callee.REPLICA, Network.Lane.STREAM, AskPurged.class, Purged.class);
+
+    private final Workbench bench;
+    private final LocalReplica run;
+    private final Archive archive;
+    private final Salvage salvage;
+    private final NodeRegister nodes;
+    private final PeriodicTask rounds;
+    private final Set<Shard> due = new TreeSet<>();
+    private long listAt;
+    private int failures;
+
+    ObjectSweeper(Workbench bench, Archive archive, Salvage salvage, NodeRegister nodes) {
+        this.bench = bench;
+        this.run = bench.run();
+        this.archive = archive;
+        this.salvage = salvage;
+        this.nodes = nodes;
+        // A node that starts does not load the bucket's client at once.
+        this.listAt = bench.ports().loop().nanos()
+                + bench.limits().archiveSweepEvery().toNanos() / 8;
+        this.rounds = new PeriodicTask(bench.ports().loop(), bench.ports().events(), this::rest, this::round);
+    }
+
+    void start() {
+        run.handlers()
+                .on(
+                        NEEDS_NO_OBJECT,
+                        (site, ask) -> CompletableFuture.completedFuture(new Purged(needsNoObject(ask.shard))));
+        rounds.start();
+    }
+
+    void hasPurged(Shard shard) {
+        due.add(shard);
+        failures = 0;
+        rounds.hurry();
+    }
+
+    /** For an erasure. Done once the bucket lists no object of these shards. */
+    CompletableFuture<Void> empty(List<Shard> shards) {
+        return Async.forEach(shards, 1, this::empty);
+    }
+
+    private Duration rest() {
+        return due.isEmpty()
+                ? bench.limits().archiveSweepEvery().dividedBy(8)
+                : bench.limits().probeEvery().multipliedBy(1L << failures);
+    }
+
+    private boolean needsNoObject(Shard shard) {
+        return run.shard(shard).state() == ShardState.PURGED && salvage.hasLeftNothing() && !archive.isUploading(shard);
+    }
+
+    private CompletableFuture<Void> round() {
+        if (!run.isOpen()) {
+            rounds.stop();
+            return Async.done();
+        }
+        return Async.bestEffort(Async.call(this::listIfDue))
+                .thenCompose(listed -> Async.forEach(List.copyOf(due), SHARDS_AT_ONCE, this::sweepOrKeepDue))
+                .thenRun(() -> failures = due.isEmpty() ? 0 : Math.min(MOST_DOUBLINGS, failures + 1));
+    }
+
+    private CompletableFuture<?> sweepOrKeepDue(Shard shard) {
+        return Async.call(() -> sweep(shard)).handle((isDone, failure) -> {
+            if (failure != null) {
+                PeriodicTask.reportIfBug(bench.ports().events(), "", failure);
+            }
+            return failure == null && isDone && due.remove(shard);
+        });
+    }
+
+    private boolean isOwn(Shard shard) {
+        return run.shard(shard).state() == ShardState.PURGED;
+    }
+
+    /** It finds what a restart has forgotten, and the puts that have landed late. */
+    private CompletableFuture<Void> listIfDue() {
+        long now = bench.ports().loop().nanos();
+        if (now - listAt < 0) {
+            return Async.done();
+        }
+        String shards = archive.names().shards();
+        return archive.bucket().list(shards).thenAccept(folders -> {
+            listAt = now + bench.limits().archiveSweepEvery().toNanos();
+            folders.stream()
+                    .flatMap(it -> archive.names().shardOf(shards + it.name()).stream())
+                    .filter(it -> run.shard(it).state() != ShardState.FILLED)
+                    .forEach(due::add);
+        });
+    }
+
+    /** Says whether there is nothing more to do until the next listing. */
+    private CompletableFuture<Boolean> sweep(Shard shard) {
+        String folder = archive.names().folderOf(shard);
+        return archive.bucket()
+                .list(folder)
+                .thenCompose(objects -> objects.isEmpty()
+                        ? CompletableFuture.completedFuture(!archive.isUploading(shard))
+                        : mayDelete(shard)
+                                .thenCompose(may -> may
+                                        ? delete(folder, objects).thenApply(deleted -> true)
+                                        : CompletableFuture.completedFuture(!isOwn(shard))));
+    }
+
+    private CompletableFuture<Void> empty(Shard shard) {
+        boolean wasUploading = archive.isUploading(shard);
+        return sweep(shard)
+                .thenCompose(swept -> archive.bucket().list(archive.names().folderOf(shard)))
+                .thenAccept(left -> {
+                    if (wasUploading || !left.isEmpty()) {
+                        throw new Unavailable("the bucket keeps objects of storage " + shard.storage()
+                                + " until every replica has purged it, and has no folder in aside/");
+                    }
+                });
+    }
+
+    private CompletableFuture<Boolean> mayDelete(Shard shard) {
+        String tombstone = ArchiveNames.tombstoneOf(archive.names().folderOf(shard));
+        return archive.bucket()
+                .get(tombstone, 0, 1)
+                .thenCompose(found -> found.isPresent() || !needsNoObject(shard)
+                        ? CompletableFuture.completedFuture(found.isPresent())
+                        : noneNeedsAnObject(shard)
+                                .thenCompose(none -> none
+                                        ? archive.bucket()
+                                                .put(tombstone, new byte[1])
+                                                .thenApply(put -> true)
+                                        : CompletableFuture.completedFuture(false)));
+    }
+
+    /** Nothing is promised of a node that has been removed. */
+    private CompletableFuture<Boolean> noneNeedsAnObject(Shard shard) {
+
+        return Async.map(
+                        run.roster().group().candidatesIn(bench.site()),
+                        holder -> bench.quorums()
+                                .peers()
+                                .call(
+                                        holder,
+                                        NEEDS_NO_OBJECT,
+                                        new AskPurged(shard),
+                                        bench.limits().callTimeout())
+                                .thenApply(answer -> answer.body().isPurged)
+                                .exceptionallyCompose(silent -> nodes.standingOf(holder.node())
+                                        .thenApply(it -> it.stage().isRemoved())))
+                .thenApply(all -> !all.contains(false));
+    }
+
+    private CompletableFuture<Void> delete(String folder, List<Bucket.Entry> objects) {
+        return Async.forEach(objects, DELETES_AT_ONCE, it -> archive.bucket().delete(folder + it.name()))
+                .thenRun(() ->
+                        bench.ports().events().record(Event.OBJECTS_DELETED, "", objects.size() + " in " + folder));
+    }
+}
