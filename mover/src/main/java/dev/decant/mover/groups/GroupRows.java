@@ -43,6 +43,11 @@ public record GroupRows(QuorumRows rows, Replicas replicas, Map<Owed, RowStore> 
     }
 
     @Override
+    public void expect(Storage storage, Key key) {
+        rows.expect(storage, key);
+    }
+
+    @Override
     public CompletableFuture<LatestVersion> latest(Storage storage, Key key) {
         return rows.latest(storage, key);
     }

@@ -28,6 +28,9 @@ public interface RowStore {
     /** The same for a round's row. A replica refuses it once a loss of ballots has ended that epoch. */
     CompletableFuture<Void> writeOfRound(Storage storage, Row row, BallotStore.Grant grant);
 
+    /** A client waits for another site's write to this key, so the store should not put off bringing such writes. */
+    default void expect(Storage storage, Key key) {}
+
     /** The same store, whose reads fail at a quorum that cannot show that it has this. */
     default RowStore owing(Owed owed) {
         return this;

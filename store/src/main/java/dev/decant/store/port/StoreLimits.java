@@ -186,7 +186,15 @@ public interface StoreLimits {
         return Duration.ofMillis(100);
     }
 
-    /** The same, to another site, for the catalog that all sites share. */
+    /**
+     * A stream of a table's group that keeps flowing sends only this often, while nobody waits for it. A batch costs its two ends about as
+     * much as ten rows do. Journal 4460.
+     */
+    default Duration spacedBatchEvery() {
+        return Duration.ofMillis(300);
+    }
+
+    /** How long entries of the catalog that all sites share gather before they are sent to another site. */
     default Duration catalogBatchEvery() {
         return Duration.ofMillis(5);
     }

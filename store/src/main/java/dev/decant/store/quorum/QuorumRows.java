@@ -48,6 +48,7 @@ public final class QuorumRows {
     private final StoreLimits limits;
     private final LargeReads largeReads;
     private final QuorumCheck check;
+    private final WaitNotices notices;
     private final SharedTrips<Key, Optional<Row>> reads;
     private final SharedTrips<Key, LatestVersion> versionReads;
     private final SharedTrips<Row, Void> writes;
@@ -65,6 +66,7 @@ public final class QuorumRows {
             ProtocolLoop loop, Quorums quorums, StoreLimits limits, LargeReads largeReads, QuorumCheck check) {
         this.largeReads = largeReads;
         this.check = check;
+        this.notices = new WaitNotices(quorums);
         this.loop = loop;
         this.quorums = quorums;
         this.limits = limits;
@@ -143,6 +145,11 @@ public final class QuorumRows {
                 ReplicaCalls.READ,
                 new ReplicaCalls.Read(shard, keys, false, mostRowBytes),
                 new ReplicaCalls.Read(shard, keys, true));
+    }
+
+    /** See {@link RowStore#expect}. */
+    public void expect(Storage storage, Key key) {
+        notices.give(Shard.of(storage, key.hash()).group());
     }
 
     /** Loads no document, and writes nothing back: what it finds is shown to nobody. */

@@ -30,9 +30,15 @@ final class LogAnswers {
         this.core = core;
     }
 
-    void serve(Handlers handlers) {
-        handlers.on(LogCalls.ENTRIES, (site, ask) -> entries(ask));
-        handlers.on(LogCalls.AWAIT_ENTRIES, (site, await) -> await(await));
+    void serve(Handlers handlers, Audience audience) {
+        handlers.on(LogCalls.ENTRIES, (site, ask) -> {
+            audience.waitsHere();
+            return entries(ask);
+        });
+        handlers.on(LogCalls.AWAIT_ENTRIES, (site, await) -> {
+            audience.waitsHere();
+            return await(await);
+        });
         handlers.on(LogCalls.LOGGED_ROWS, (site, read) -> core.read(snapshot -> rows(snapshot, read)));
         handlers.on(LogCalls.WATCH, (site, watch) -> watch(watch));
         handlers.on(LogCalls.TWINS, (site, ask) -> core.read(snapshot -> new TwinFinder(snapshot, ask).find()));

@@ -75,6 +75,7 @@ final class PeerCalls {
      * @param bare whether to leave out all documents
      * @param lazy whether all that is likely to have come by another way, and that no barrier waits for, may wait out the silence
      * @param mostEntries a batch ends after so many, unless that is 0
+     * @param spacingNanos unless it is 0, batches wait for its multiples on the wall clock, if they are small and no barrier waits for them
      */
     record Pull(
             @Tag(1) long stream,
@@ -83,7 +84,12 @@ final class PeerCalls {
             @Tag(4) Duration silence,
             @Tag(5) boolean bare,
             @Tag(6) boolean lazy,
-            @Tag(70) int mostEntries) {}
+            @Tag(70) int mostEntries,
+            @Tag(71) long spacingNanos) {
+        Duration spacing() {
+            return Duration.ofNanos(spacingNanos);
+        }
+    }
 
     /**
      * @param number of the batch in its stream, from 0
@@ -100,8 +106,9 @@ final class PeerCalls {
      *
      * @param hears the sites from which the sender has a stream that flows, its own among them
      * @param fills the total of its {@link FillDigest}
+     * @param hasAudience see {@link Audience#isHere}
      */
-    record Standing(@Tag(1) List<String> hears, @Tag(2) long fills) {}
+    record Standing(@Tag(1) List<String> hears, @Tag(2) long fills, @Tag(64) boolean hasAudience) {}
 
     /**
      * A replica that covers {@code since}, and has stored the changes, the seals, and all that the sender has ever logged in

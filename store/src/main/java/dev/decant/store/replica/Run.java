@@ -62,13 +62,14 @@ final class Run implements LocalReplica {
         archive = core.disk().archive().map(it -> new Archive(core, it, loader, handlers));
         links = new Links(core);
         follower = new Follower(core, links, coverage);
+        Audience audience = new Audience(core, this::audienceHasCome);
         subscriptions = new Subscriptions(
-                core, links, follower, this::heardNeighbour, this::tellNeighbours, () -> voice().voting());
+                core, links, follower, this::heardNeighbour, this::tellNeighbours, () -> voice().voting(), audience);
         fills = new MissedFills(core, links, loader, this, () -> !subscriptions.hearsAllNeighbours());
         sender = new StreamSender(
                 core,
                 () -> new PeerCalls.Standing(
-                        subscriptions.hears(), core.state().fills().total()));
+                        subscriptions.hears(), core.state().fills().total(), audience.isHere()));
         trimmer = new LogTrimmer(core);
         backstop = new Backstop(core, links, coverage);
         remains = new OwnRemains(core, follower);
@@ -83,7 +84,7 @@ final class Run implements LocalReplica {
         foretold = new ForetoldRows(core, links, follower);
         foretold.serve(handlers);
         feeds = new LogAnswers(core);
-        feeds.serve(handlers);
+        feeds.serve(handlers, audience);
         new CloneSource(core).serve(handlers);
         backstop.serve(handlers);
         sender.serve(handlers);
@@ -122,6 +123,13 @@ final class Run implements LocalReplica {
 
     LogTail tail() {
         return core.queue().tail();
+    }
+
+    private void audienceHasCome() {
+        subscriptions.stopSpacing();
+        if (!core.roster().otherSites().isEmpty()) {
+            tellNeighbours();
+        }
     }
 
     private void tellNeighbours() {

@@ -25,20 +25,23 @@ final class StreamSender {
     /** Several times a group's replicas. A stream that is pushed out only begins anew. */
     private static final int MOST_STREAMS = 64;
 
+    /** A batch with this part of the keys that a replica reads at once costs little beside them, and is not spaced. */
+    private static final int WORTHWHILE_PART = 2;
+
     private record Credit(long since, CompletableFuture<Pulled> answer) {}
 
     private final Core core;
     private final Supplier<PeerCalls.Standing> standing;
     private final Map<Long, Cursor> cursors = new LinkedHashMap<>(16, 0.75f, true);
 
-    /** Until then another site's next rows are likely to go to the neighbours, and other entries can go with them. */
-    private long ridesUntil;
+    /** When another site's rows last came. Its next ones will soon go to the neighbours too, and other entries can go with them. */
+    private long afarAt;
 
     StreamSender(Core core, Supplier<PeerCalls.Standing> standing) {
 
         this.core = core;
         this.standing = standing;
-        this.ridesUntil = core.nanos();
+        this.afarAt = core.nanos() - Duration.ofDays(1).toNanos();
     }
 
     void serve(Handlers handlers) {
@@ -64,7 +67,7 @@ final class StreamSender {
         }
         boolean hasAfar = commit.hasLogged(Origin.AFAR);
         if (hasAfar) {
-            ridesUntil = core.nanos() + core.limits().farBatchEvery().toNanos() * 5 / 4;
+            afarAt = core.nanos();
         }
         wake(hasAfar);
     }
@@ -142,6 +145,12 @@ final class StreamSender {
 
         boolean isReading;
         boolean isGathering;
+        long gathersSince;
+        long gathersUntil;
+
+        /** Whether what gathers now waits for the {@linkplain #untilTick tick}. */
+        boolean isHeld;
+
         boolean isSilenceTimed;
 
         Cursor(String site, Pull first) {
@@ -170,13 +179,8 @@ final class StreamSender {
                 send();
                 return;
             }
-            if (!isGathering && latest.gather().compareTo(latest.silence()) < 0 && hasNews()) {
-                isGathering = true;
-                core.after(latest.gather(), () -> {
-                    isGathering = false;
-                    isDue |= !isReading && hasNews() && !awaitsRide();
-                    advance();
-                });
+            if (latest.gather().compareTo(latest.silence()) < 0 && hasNews()) {
+                gather();
             }
             if (!isSilenceTimed) {
                 isSilenceTimed = true;
@@ -192,9 +196,62 @@ final class StreamSender {
             }
         }
 
+        void gather() {
+            if (!isGathering) {
+                isGathering = true;
+                gathersSince = core.nanos();
+                isHeld = isSpaced();
+                gatherFor(isHeld ? untilTick() : latest.gather().toNanos());
+            } else if (isHeld && !isSpaced()) {
+                isHeld = false;
+                long left = gathersSince + latest.gather().toNanos() - core.nanos();
+                if (left < gathersUntil - core.nanos()) {
+                    gatherFor(Math.max(0, left));
+                }
+            }
+        }
+
+        void gatherFor(long nanos) {
+            long until = core.nanos() + nanos;
+            gathersUntil = until;
+            core.after(Duration.ofNanos(nanos), () -> {
+                if (isGathering && gathersUntil == until) {
+                    isGathering = false;
+                    isDue |= !isReading && hasNews() && !awaitsRide();
+                    advance();
+                }
+            });
+        }
+
+        boolean isSpaced() {
+            if (latest.spacing().compareTo(latest.gather()) <= 0 || isAwaited()) {
+                return false;
+            }
+            long entries = 0;
+            for (long log : core.state().heldLogs()) {
+                entries += Math.max(0, core.state().vector().at(log) - sent.at(log));
+            }
+            return entries < core.limits().keysAtOnce() / WORTHWHILE_PART;
+        }
+
+        /**
+         * All of a group's spaced streams send at the same moments. So they share wake-ups and syncs, and a site has a row well before a
+         * third site tells it of that row, which it would else fetch. Groups differ, or a node's would all be busy at once.
+         */
+        long untilTick() {
+            long period = latest.spacing().toNanos() / 1000;
+            return 1000 * (period - Math.floorMod(core.loop().wallMicros() + core.state().group(), period));
+        }
+
+        boolean isAwaited() {
+            return (isWanted && !core.isFar(site)) || core.nanos() - eagerUntil < 0;
+        }
+
         boolean awaitsRide() {
-            long now = core.nanos();
-            return !core.isFar(site) && !isWanted && now - eagerUntil >= 0 && now - ridesUntil < 0;
+            long farEvery = Math.max(
+                    core.limits().farBatchEvery().toNanos(),
+                    isHeld ? latest.spacing().toNanos() : 0);
+            return !core.isFar(site) && !isAwaited() && core.nanos() - afarAt < farEvery * 5 / 4;
         }
 
         boolean hasNews() {

@@ -28,6 +28,9 @@ final class Subscription {
         /** See {@link PeerCalls.Pull}. */
         boolean isLazy();
 
+        /** Whether a stream from that site may be slow for the sake of fewer batches. */
+        boolean maySpace(String site);
+
         void heard(Answer<Pulled> answer);
 
         /** A subscription has begun or ceased to flow, or its sender hears other sites than before. */
@@ -50,6 +53,7 @@ final class Subscription {
     private final Supplier<List<Holder>> sources;
     private final BacklogPace pace;
     private final BatchAllowance prompt;
+    private final BatchAllowance unspaced;
     private @Nullable Flow flow;
     private Optional<List<String>> senderHears = Optional.empty();
     private boolean flows = true;
@@ -74,6 +78,7 @@ final class Subscription {
         this.site = site;
         this.sources = sources;
         this.prompt = new BatchAllowance(core.limits().farBatchEvery(), core.nanos());
+        this.unspaced = new BatchAllowance(core.limits().spacedBatchEvery(), core.nanos());
         this.turn = core.self().seat();
         this.spellEndsAt = core.nanos();
         this.pace = core.queue().paceOf(site);
@@ -107,6 +112,13 @@ final class Subscription {
     void stop() {
         isStopped = true;
         flow = null;
+    }
+
+    /** The sender goes by the latest pull, so one more ends its spacing at once. */
+    void stopSpacing() {
+        if (flow != null && flow.isSpaced && core.isFar(site)) {
+            flow.grantCredit(pages() + 1);
+        }
     }
 
     private void retry() {
@@ -147,6 +159,13 @@ final class Subscription {
         return prompt.isSpent(core.nanos()) && amidMoves.compareTo(leastGather()) > 0 ? amidMoves : leastGather();
     }
 
+    /** A few writes cross as soon as they can. Only a lasting flow is worth slowing. */
+    private Duration spacing() {
+        return unspaced.isSpent(core.nanos()) && owner.maySpace(site)
+                ? core.limits().spacedBatchEvery()
+                : Duration.ZERO;
+    }
+
     /** Enough credit for the sender never to wait, if the bound allows. */
     private int pages() {
         long cycle = roundTripNanos + core.limits().nearBatchEvery().toNanos();
@@ -175,6 +194,7 @@ final class Subscription {
         long heardAt = core.nanos();
         long usefulAt;
         boolean isUseless;
+        boolean isSpaced;
         Duration silence = core.limits().streamSilence();
         /** Pulls without an answer. While there is none, it is not the sender who is slow. */
         int unanswered;
@@ -194,7 +214,11 @@ final class Subscription {
         }
 
         void grantCredit() {
-            while (!isOver() && credit < pages()) {
+            grantCredit(pages());
+        }
+
+        void grantCredit(int pages) {
+            while (!isOver() && credit < pages) {
                 credit++;
                 long sentAt = core.nanos();
                 if (unanswered++ == 0) {
@@ -203,8 +227,10 @@ final class Subscription {
                 silence = spread(core.limits().streamSilence());
                 boolean isBare = owner.isBare(site);
                 int mostEntries = isBare ? pace.mostBareEntries() : pace.mostEntries();
+                Duration spacing = spacing();
+                isSpaced = !spacing.isZero();
                 PeerCalls.Pull pull = new PeerCalls.Pull(
-                        id, core.state().vector(), spread(gather()), silence, isBare, owner.isLazy(), mostEntries);
+                        id, core.state().vector(), spread(gather()), silence, isBare, owner.isLazy(), mostEntries, spacing.toNanos());
                 Async.detach(
                         pull(pull).thenAccept(answer -> arrived(answer, sentAt)).exceptionally(this::fail));
             }
@@ -262,6 +288,9 @@ final class Subscription {
                     && answer.body().batch().changes().stream()
                             .anyMatch(it -> !it.rows().isEmpty())) {
                 prompt.count(heardAt);
+            }
+            if (!answer.body().batch().vector().isEmpty()) {
+                unspaced.count(heardAt);
             }
             if (applying++ == 0) {
                 appliedAt = heardAt;

@@ -30,6 +30,7 @@ final class Subscriptions implements Subscription.Owner {
     private final Map<String, Subscription> far = new TreeMap<>();
     private final Runnable onHearing;
     private final BooleanSupplier isVoting;
+    private final Audience audience;
     private List<String> hears = List.of();
 
     private boolean isReviewDue;
@@ -41,7 +42,9 @@ final class Subscriptions implements Subscription.Owner {
             Follower follower,
             Consumer<Answer<PeerCalls.Pulled>> onNeighboursBatch,
             Runnable onHearing,
-            BooleanSupplier isVoting) {
+            BooleanSupplier isVoting,
+            Audience audience) {
+        this.audience = audience;
         this.isVoting = isVoting;
         this.onHearing = onHearing;
         this.core = core;
@@ -130,9 +133,25 @@ final class Subscriptions implements Subscription.Owner {
         return core.state().group() == Group.CATALOG && isVoting.getAsBoolean() && hearsAllNeighbours();
     }
 
+    /** While a neighbour is away, a write may have one copy less until a stream has brought it. */
+    @Override
+    public boolean maySpace(String site) {
+        return !Group.isCatalog(core.state().group())
+                && isVoting.getAsBoolean()
+                && hearsAllNeighbours()
+                && !(core.isFar(site) && audience.isInSite());
+    }
+
+    void stopSpacing() {
+        far.values().forEach(Subscription::stopSpacing);
+    }
+
     @Override
     public void heard(Answer<PeerCalls.Pulled> answer) {
         if (!core.isFar(answer.from().site())) {
+            if (answer.body().standing().hasAudience()) {
+                audience.waitsAtNeighbour();
+            }
             onNeighboursBatch.accept(answer);
         }
     }
