@@ -19,6 +19,8 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
     private final Timer syncs;
     private final Counter fromMemory;
     private final Counter fromFiles;
+    private final Counter rowBlocks;
+    private final Counter indexBlocks;
     private final Counter ingestedAsFiles;
     private final Counter ingestedAsWrites;
 
@@ -33,6 +35,11 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
                 .withRegistry(meters);
         fromMemory = lookups.withTag("from", "memory");
         fromFiles = lookups.withTag("from", "files");
+        var blocks = Counter.builder("decant.storage.blocks.read")
+                .description("Blocks that lookups did not find in the node's cache")
+                .withRegistry(meters);
+        rowBlocks = blocks.withTag("of", "rows");
+        indexBlocks = blocks.withTag("of", "indexes");
         var ingested = Counter.builder("decant.storage.ingested.bytes")
                 .description("What copies have brought")
                 .withRegistry(meters);
@@ -44,6 +51,12 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
     public void lookedUp(int rows, boolean wereInMemory) {
         budget.countRequests(rows);
         (wereInMemory ? fromMemory : fromFiles).increment(rows);
+    }
+
+    @Override
+    public void readBlocks(long ofRows, long ofIndexes) {
+        rowBlocks.increment(ofRows);
+        indexBlocks.increment(ofIndexes);
     }
 
     @Override

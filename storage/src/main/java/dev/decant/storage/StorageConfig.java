@@ -48,7 +48,7 @@ public record StorageConfig(
 
     private static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,127}";
     private static final String ADDRESS = ".+:[0-9]{1,5}";
-    private static final int LEAST_CACHE_MIB = 32;
+    public static final int LEAST_CACHE_MIB = 32;
 
     public StorageConfig {
         rack = requireNonNullElse(rack, "");

@@ -1,5 +1,6 @@
 package dev.decant.cluster.layout;
 
+import dev.decant.storage.StorageConfig;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,8 +11,9 @@ import java.util.List;
  * @param frugal true for the serial collector and the quick compiler alone. A process starts on about half the
  *     CPU. Off, since after a minute the full compiler is ahead, and a deployment runs for longer. Turn it on where cores are so few that
  *     compiling and collecting in the background costs more than it gives. Journal 0021
+ * @param cacheMiB a node's memory outside the heap; zero for as much as the heap
  */
-public record JvmSize(int heapMiB, int cores, boolean frugal) {
+public record JvmSize(int heapMiB, int cores, boolean frugal, int cacheMiB) {
     /** A request wakes a loop whose pages the processor has mostly forgotten. Journal 2300. */
     private static final String HUGE_PAGES = "-XX:+UseTransparentHugePages";
     /** A node with a smaller heap does without them, as they cost it some 20 MB. */
@@ -33,6 +35,13 @@ public record JvmSize(int heapMiB, int cores, boolean frugal) {
         if (heapMiB < 64 || cores < 0) {
             throw new IllegalArgumentException("a size needs heapMiB of at least 64, and no negative cores");
         }
+        if (cacheMiB != 0 && cacheMiB < StorageConfig.LEAST_CACHE_MIB) {
+            throw new IllegalArgumentException("cacheMiB must be at least " + StorageConfig.LEAST_CACHE_MIB);
+        }
+    }
+
+    public JvmSize(int heapMiB, int cores, boolean frugal) {
+        this(heapMiB, cores, frugal, 0);
     }
 
     public List<String> options() {

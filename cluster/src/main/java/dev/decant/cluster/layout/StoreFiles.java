@@ -44,7 +44,7 @@ public record StoreFiles(Topology topology, Credentials credentials) {
         config.put("lease", topology.lease());
         config.put("stopPatience", topology.waits().stopPatience());
         config.put("credentials", credentialsIn(launch.folder()));
-        config.put("cacheMiB", size.heapMiB());
+        config.put("cacheMiB", size.cacheMiB() == 0 ? size.heapMiB() : size.cacheMiB());
         topology.addBuckets(node.site(), config);
         return files.addJson(NODE_CONFIG, config)
                 .command(

@@ -51,6 +51,7 @@ class TopologyFileTest {
             10.2.0.{1..3}        | 10.2.0.{3..1}        | runs backwards
             10.2.0.{1..3}        | ../up                | ../up is not a host name
             main: {heapMiB: 4096}| mian: {heapMiB: 4096}| sizes has mian
+            heapMiB: 4096        | heapMiB: 4096, cacheMiB: 8 | cacheMiB must be at least 32
             heapMiB: 4096        | heapMiB: 4g          | "sizes.main.heapMiB" must be a whole number
             """)
     void aMistakeIsNamed(String right, String wrong, String message, @TempDir Path dir) throws IOException {

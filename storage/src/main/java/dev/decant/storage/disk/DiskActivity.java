@@ -7,6 +7,9 @@ public interface DiskActivity {
     /** Rows of tables were looked up by their keys, as every read and every write of a client does. */
     default void lookedUp(int rows, boolean wereInMemory) {}
 
+    /** A lookup has read so many blocks that the cache lacked: those with rows, and the parts of indexes and filters that lead to them. */
+    default void readBlocks(long ofRows, long ofIndexes) {}
+
     /** How many rows {@link #lookedUp} has told of so far. */
     default long rowsLookedUp() {
         return 0;

@@ -2,11 +2,13 @@ package dev.decant.storage.disk;
 
 import dev.decant.budget.Pools;
 import dev.decant.os.ShortSlices;
+import dev.decant.protocol.port.Unavailable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.rocksdb.RocksDBException;
 
@@ -29,9 +31,10 @@ final class DiskThreads implements AutoCloseable {
         // An SSD needs many reads at once, and a thread that waits for one takes no core.
         this.readers = Pools.of(
                 task -> Pools.named("disk-read").newThread(ShortSlices.during(task)),
-                Math.min(64, 4 * cores),
+                Math.min(64, Math.max(16, 4 * cores)),
                 MOST_QUEUED);
-        this.bulkReaders = Pools.of("disk-bulk-read", Math.min(32, 2 * cores), MOST_QUEUED);
+        this.bulkReaders =
+                Pools.of("disk-bulk-read", Math.min(32, Math.max(FileLookups.MOST_THREADS, 2 * cores)), MOST_QUEUED);
     }
 
     Executor chores() {
@@ -39,8 +42,22 @@ final class DiskThreads implements AutoCloseable {
     }
 
     /** A read of few keys never waits behind those of many, such as a backlog of another site brings. */
-    <T> CompletableFuture<T> read(int keys, Supplier<T> read) {
-        return Pools.call(keys <= FEW_KEYS ? readers : bulkReaders, read, loop);
+    <T> CompletableFuture<T> read(int keys, Supplier<CompletableFuture<T>> read) {
+        try {
+            return onLoop(CompletableFuture.supplyAsync(read, keys <= FEW_KEYS ? readers : bulkReaders)
+                    .thenCompose(begun -> begun));
+        } catch (RejectedExecutionException full) {
+            return CompletableFuture.failedFuture(new Unavailable("too many reads wait for its disk", full));
+        }
+    }
+
+    /** Takes a share of a read that is under way, perhaps late or never. */
+    void help(Runnable share) {
+        try {
+            bulkReaders.execute(share);
+        } catch (RejectedExecutionException full) {
+            // The thread that asked goes on alone.
+        }
     }
 
     /** Runs once {@code earlier} has ended, in whichever way. Its future completes off the loop. */

@@ -37,6 +37,7 @@ final class RocksDisk implements Disk {
     private final DiskActivity activity;
     private final boolean hasTables;
     private final SyncWriter writer;
+    private final FileLookups lookups;
     private final Staging staging;
     private final SpaceReclaimer reclaimer;
     private final FileEraser eraser;
@@ -60,6 +61,7 @@ final class RocksDisk implements Disk {
         this.activity = activity;
         this.hasTables = !database.profile().hasLines();
         this.writer = new SyncWriter(database, proof, room, activity);
+        this.lookups = new FileLookups(database, writer, threads, activity);
         this.staging = new Staging(database, writer, threads.chores(), activity);
         this.reclaimer = new SpaceReclaimer(database, writer);
         this.smallFiles = new SmallFiles(database, SmallFiles.MANY);
@@ -92,8 +94,7 @@ final class RocksDisk implements Disk {
         if (isAnswered) {
             return CompletableFuture.completedFuture(remember(entries, values));
         }
-        List<byte[]> wanted = List.copyOf(keys);
-        return threads.read(wanted.size(), () -> remember(entries, getFromFiles(column, wanted)));
+        return lookups.get(column, List.copyOf(keys)).thenApply(found -> remember(entries, found));
     }
 
     private List<Optional<byte[]>> remember(List<RecentValues.Entry> entries, List<Optional<byte[]>> values) {
@@ -133,13 +134,6 @@ final class RocksDisk implements Disk {
         }
         return (asked <= 1 || sequence == rocks.getLatestSequenceNumber())
                 && (asked == 0 || writer.whenCounted(rocks) == SyncWriter.COUNTED);
-    }
-
-    /** Not by {@code multiGetAsList}, which takes a damaged block for a missing key. */
-    private List<Optional<byte[]>> getFromFiles(Column column, List<byte[]> keys) {
-        try (DiskSnapshot moment = snapshot()) {
-            return keys.stream().map(key -> moment.get(column, key)).toList();
-        }
     }
 
     @Override

@@ -65,6 +65,12 @@ final class RocksEngine implements AutoCloseable {
     /** The most that RocksDB takes, which is 136 years. Journal 4022. */
     private static final long LONGEST_DELAY_SECONDS = 0xffff_ffffL;
 
+    /** An index spells out only the first key of each run. That makes it a fifth as large, so that it fits the cache. Journal 4461. */
+    private static final int INDEX_KEYS_IN_A_RUN = 16;
+
+    /** A whole write buffer for each of the most replicas that a node begins with. */
+    private static final long AMPLE_BUFFERS_BYTES = 32 * FILE_BYTES;
+
     private static final int MOST_COMPACTIONS_OF_A_DATABASE = 3;
 
     private static final long WRITTEN_AT_ONCE = 256 << 10;
@@ -107,8 +113,11 @@ final class RocksEngine implements AutoCloseable {
     RocksEngine(long memoryBytes, int cores, CompactionBudget budget, Room room) {
         this.budget = budget;
         deletes = new SlowDeletes(budget, room);
-        cache = new LRUCache(memoryBytes, -1, false, 0.5);
-        buffers = new WriteBufferManager(memoryBytes / 2, cache, false);
+        long buffersBytes = Math.min(memoryBytes / 2, Math.max(AMPLE_BUFFERS_BYTES, memoryBytes / 4));
+        // Indexes, filters and blocks that were used twice may take what the write buffers leave, but for some room in
+        // which new blocks can prove useful.
+        cache = new LRUCache(memoryBytes, -1, false, Math.max(0.5, 0.95 - (double) buffersBytes / memoryBytes));
+        buffers = new WriteBufferManager(buffersBytes, cache, false);
         bufferBytes = Math.min(FILE_BYTES, memoryBytes / 8);
         leases = columnOptions(CompressionType.LZ4_COMPRESSION, 8 << 10).setWriteBufferSize(LEASES_BUFFER_BYTES);
         catalog = columnOptions(CompressionType.LZ4_COMPRESSION, 8 << 10)
@@ -219,6 +228,7 @@ final class RocksEngine implements AutoCloseable {
                         // In parts and in the cache, so that memory does not grow with the data.
                         .setIndexType(IndexType.kTwoLevelIndexSearch)
                         .setPartitionFilters(true)
+                        .setIndexBlockRestartInterval(INDEX_KEYS_IN_A_RUN)
                         .setCacheIndexAndFilterBlocks(true)
                         .setCacheIndexAndFilterBlocksWithHighPriority(true)
                         .setPinTopLevelIndexAndFilter(true)

@@ -12,6 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Real disks in a test's folder, with proofs of their own and no upkeep but what the test asks for. */
 final class Machine implements CompactionBudget, DiskActivity, AutoCloseable {
@@ -19,6 +20,8 @@ final class Machine implements CompactionBudget, DiskActivity, AutoCloseable {
     final Path memory;
     final CompletableFuture<DiskFailure> failure = new CompletableFuture<>();
     final List<Boolean> ingestedAsFiles = new CopyOnWriteArrayList<>();
+    final AtomicLong rowBlocks = new AtomicLong();
+    final AtomicLong indexBlocks = new AtomicLong();
     RocksDisks disks;
     volatile boolean isHeld;
     volatile boolean isFilling;
@@ -96,6 +99,12 @@ final class Machine implements CompactionBudget, DiskActivity, AutoCloseable {
     @Override
     public void ingested(long bytes, boolean asFiles) {
         ingestedAsFiles.add(asFiles);
+    }
+
+    @Override
+    public void readBlocks(long ofRows, long ofIndexes) {
+        rowBlocks.addAndGet(ofRows);
+        indexBlocks.addAndGet(ofIndexes);
     }
 
     @Override

@@ -108,7 +108,10 @@ final class PeerCalls {
      * @param fills the total of its {@link FillDigest}
      * @param hasAudience see {@link Audience#isHere}
      */
-    record Standing(@Tag(1) List<String> hears, @Tag(2) long fills, @Tag(64) boolean hasAudience) {}
+    record Standing(
+            @Tag(1) List<String> hears,
+            @Tag(2) long fills,
+            @Tag(64) boolean hasAudience) {}
 
     /**
      * A replica that covers {@code since}, and has stored the changes, the seals, and all that the sender has ever logged in

@@ -240,7 +240,10 @@ final class StreamSender {
          */
         long untilTick() {
             long period = latest.spacing().toNanos() / 1000;
-            return 1000 * (period - Math.floorMod(core.loop().wallMicros() + core.state().group(), period));
+            return 1000
+                    * (period
+                            - Math.floorMod(
+                                    core.loop().wallMicros() + core.state().group(), period));
         }
 
         boolean isAwaited() {

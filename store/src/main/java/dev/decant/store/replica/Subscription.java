@@ -230,7 +230,14 @@ final class Subscription {
                 Duration spacing = spacing();
                 isSpaced = !spacing.isZero();
                 PeerCalls.Pull pull = new PeerCalls.Pull(
-                        id, core.state().vector(), spread(gather()), silence, isBare, owner.isLazy(), mostEntries, spacing.toNanos());
+                        id,
+                        core.state().vector(),
+                        spread(gather()),
+                        silence,
+                        isBare,
+                        owner.isLazy(),
+                        mostEntries,
+                        spacing.toNanos());
                 Async.detach(
                         pull(pull).thenAccept(answer -> arrived(answer, sentAt)).exceptionally(this::fail));
             }
