@@ -14,7 +14,13 @@ public final class Slices {
     /** A client's sync may still queue behind so much. */
     public static final int DISK_BYTES = 128 << 10;
 
-    /** A thread of the idle class gives way to clients at once in any case, and each wait costs some 20 µs of CPU. */
+    /**
+     * Linux now and then picks a thread of the idle class before a request's, and only looks again at its next tick, up to 4 ms later.
+     * So the thread offers its core this often, which costs under a microsecond. Journal 4421.
+     */
+    private static final long YIELD_EVERY_NANOS = 60_000;
+
+    /** Each wait for the budget costs some 20 µs of CPU. */
     private static final long SLICE_NANOS = 1_000_000;
 
     /** A piece holds a snapshot, and closing its database waits for it. So one that has taken this long waits no more, and pays at its end. */
@@ -27,6 +33,7 @@ public final class Slices {
     private final LongSupplier costSoFar;
     private final long slicedUntil;
     private long sliceBegan = System.nanoTime();
+    private long yieldedAt = sliceBegan;
     private long paidNanos;
 
     private Slices(WorkBudget budget, WorkPriority priority, LongSupplier costSoFar) {
@@ -69,8 +76,13 @@ public final class Slices {
         }
     }
 
+    @SuppressWarnings("ThreadPriorityCheck") // only the kernel knows whether a request waits for this core
     private void endIfDue() {
         long now = System.nanoTime();
+        if (now - yieldedAt >= YIELD_EVERY_NANOS) {
+            Thread.yield();
+            yieldedAt = System.nanoTime();
+        }
         if (now - sliceBegan >= SLICE_NANOS && slicedUntil - sliceBegan > 0) {
             long cost = costSoFar.getAsLong() - paidNanos;
             paidNanos += cost;

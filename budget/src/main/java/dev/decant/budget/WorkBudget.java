@@ -161,10 +161,12 @@ public class WorkBudget {
     public synchronized NodeLoad follow(BackgroundPolicy told, String node) {
         if (told.holdStamp() > policy.holdStamp()) {
             Duration hold = Duration.ofMillis(told.holdMillis());
-            queue.holdFor(hold);
             if (isFilling()) {
-                fillsUntil = System.nanoTime() + hold.plus(FILLS_LINGER).toNanos();
+                // Held time does not count. If each hold began the wait anew, frequent ones would put off all
+                // reclaiming.
+                fillsUntil += hold.toNanos() - queue.heldNanos();
             }
+            queue.holdFor(hold);
         }
         policy = policy.updatedBy(told);
         return new NodeLoad(node, percent(requests), percent(share()), queue.waiting());

@@ -62,6 +62,11 @@ final class WorkQueue {
         wake(head);
     }
 
+    /** What is left of the hold. */
+    long heldNanos() {
+        return Math.max(0, heldUntil - System.nanoTime());
+    }
+
     boolean isHeld() {
         return heldUntil - System.nanoTime() > 0;
     }

@@ -2,10 +2,7 @@ package dev.decant.os;
 
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
-import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.List;
 
 /** The JVM's threads that compile hot code for the second time. */
 public final class FullCompiler {
@@ -22,16 +19,7 @@ public final class FullCompiler {
 
     /** For good, as far as the kernel allows. */
     public static void giveWay() {
-        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
-            for (Path thread : threads) {
-                if (Files.readString(thread.resolve("comm")).startsWith("C2 Compiler")) {
-                    setpriority(
-                            ONE_THREAD, Integer.parseInt(thread.getFileName().toString()), NICE);
-                }
-            }
-        } catch (IOException threadHasEnded) {
-            // The compiler's first thread is among the oldest, and so has been seen.
-        }
+        new ProcessThreads().named(List.of("C2 Compiler")).forEach(it -> setpriority(ONE_THREAD, it, NICE));
     }
 
     private static native int setpriority(int which, int who, int nice);

@@ -2,17 +2,15 @@ package dev.decant.os;
 
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Linux's class of threads that run only on cores which nothing else wants, and give way at once. A thread that is started from
+ * Linux's class of threads that run mostly on cores which nothing else wants, and give way to any thread that wakes. A thread that is started from
  * one of them is in the class too. Threads are named by the kernel's ids.
  */
 public final class IdleClass {
@@ -50,6 +48,10 @@ public final class IdleClass {
         set(THIS_THREAD, SCHED_IDLE);
     }
 
+    public static void putIn(int thread) {
+        set(thread, SCHED_IDLE);
+    }
+
     /** Does nothing if the thread has ended. */
     public static void takeOut(int thread) {
         set(thread, SCHED_OTHER);
@@ -61,13 +63,7 @@ public final class IdleClass {
 
     /** This process's threads that are in the class, whoever has started them. */
     public static List<Integer> members() {
-        String[] threads = new File("/proc/self/task").list();
-        return threads == null
-                ? List.of()
-                : Arrays.stream(threads)
-                        .map(Integer::valueOf)
-                        .filter(IdleClass::has)
-                        .toList();
+        return ProcessThreads.all().stream().filter(IdleClass::has).toList();
     }
 
     private static int readOwnId() {

@@ -4,10 +4,12 @@ import dev.decant.budget.WorkBudget;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.storage.disk.CompactionBudget;
 import dev.decant.storage.disk.DiskActivity;
+import dev.decant.storage.work.LentThreads;
 import dev.decant.wire.process.Stalls;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Ties a node's disks to its budget: what they do for clients sets it, and their compaction obeys it. */
@@ -23,6 +25,7 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
     private final Counter indexBlocks;
     private final Counter ingestedAsFiles;
     private final Counter ingestedAsWrites;
+    private volatile boolean isFarBehind;
 
     NodeBudget(WorkBudget budget, MeterRegistry meters) {
         this.budget = budget;
@@ -45,6 +48,19 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
                 .withRegistry(meters);
         ingestedAsFiles = ingested.withTag("as", "files");
         ingestedAsWrites = ingested.withTag("as", "writes");
+    }
+
+    /** Compaction and the freeing of files, and the compilers while moves bring them new code. */
+    List<LentThreads> threadsThatGiveWay() {
+        return List.of(
+                new LentThreads(List.of("rocksdb:low", "disk-delete"), () -> budget.hasClients() && !isFarBehind),
+                new LentThreads(
+                        List.of("C1 Compiler", "C2 Compiler"), () -> budget.hasClients() && budget.isFilling()));
+    }
+
+    @Override
+    public void setFarBehind(boolean isFarBehind) {
+        this.isFarBehind = isFarBehind;
     }
 
     @Override

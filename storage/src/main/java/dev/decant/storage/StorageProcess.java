@@ -81,6 +81,7 @@ final class StorageProcess {
         WorkBudget budget = new WorkBudget(() -> cores);
         NodeBudget diskBudget = new NodeBudget(budget, meters);
         PacedWorkers workers = new PacedWorkers(config.name(), loop, budget, cores, threadCpuNanos);
+        diskBudget.threadsThatGiveWay().forEach(workers::lend);
         RocksDisks.Setup setup = new RocksDisks.Setup(
                 Path.of(config.data()), config.name(), config.site(), (long) config.cacheMiB() << 20, cores);
         disks = new RocksDisks(setup, Proofs.ofMachine(), loop, diskBudget, diskBudget);

@@ -20,6 +20,9 @@ public interface CompactionBudget {
     /** Background work rests for moments, so that the node can tell what it costs clients. */
     default void awaitEndOfRest() {}
 
+    /** Says whether some disk is so far behind with compaction that its writes would soon be stopped. */
+    default void setFarBehind(boolean isFarBehind) {}
+
     /** May be infinite. */
     double cores();
 

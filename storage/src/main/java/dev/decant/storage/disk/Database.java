@@ -21,10 +21,12 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LevelMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
+import org.rocksdb.SstFileMetaData;
 
 /**
  * One open RocksDB. A call into one that is closed would crash the process, so all calls go through {@link #use}. The first
@@ -220,6 +222,15 @@ final class Database {
         return use(it -> it.getLongProperty("rocksdb.num-snapshots") == 0
                 ? Long.MAX_VALUE
                 : it.getLongProperty("rocksdb.oldest-snapshot-sequence"));
+    }
+
+    /** Writers wait while thousands of files are listed. */
+    List<LevelMetaData> levelsOf(Column column) {
+        return use(it -> it.getColumnFamilyMetaData(handle(column)).levels());
+    }
+
+    List<SstFileMetaData> filesOf(Column column) {
+        return levelsOf(column).stream().flatMap(it -> it.files().stream()).toList();
     }
 
     long runningCompactions() {

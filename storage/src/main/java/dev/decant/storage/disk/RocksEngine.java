@@ -75,7 +75,8 @@ final class RocksEngine implements AutoCloseable {
 
     private static final long WRITTEN_AT_ONCE = 256 << 10;
 
-    private static final long REFILL_MICROS = 10_000;
+    /** A compaction works off one refill without a break, and a request on the same core may wait for that. */
+    private static final long REFILL_MICROS = 1000;
 
     private final CompactionBudget budget;
     private final SlowDeletes deletes;
@@ -126,8 +127,8 @@ final class RocksEngine implements AutoCloseable {
         cold = columnOptions(CompressionType.ZSTD_COMPRESSION, 64 << 10).setCompressionOptions(quickest);
         own = columnOptions(CompressionType.NO_COMPRESSION, 8 << 10).setMergeOperator(sum);
         compactionThreads = Math.max(2, cores / 2);
-        // Compaction is paced, and keeps the usual priority. With a lower one it starves on a full core, and so do the
-        // writes and ingests that wait for it. Journal 2160.
+        // RocksDB's own lower priority is for good. Compaction then starves on a full core, and so do the writes and
+        // ingests that wait for it. Journal 2160.
         Env.getDefault()
                 .setBackgroundThreads(compactionThreads, Priority.LOW)
                 .setBackgroundThreads(Math.max(2, cores / 4), Priority.HIGH);

@@ -20,17 +20,6 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class SlowDeletes {
     private static final int MOST_FILES = 4096;
-    private static final long LEAST_STEP_BYTES = 256 << 10;
-    private static final long MOST_STEP_BYTES = 64 << 20;
-
-    /** Steps grow while they take less than half of this, as they do on a disk that is told nothing. */
-    private static final long STEP_NANOS = 300_000;
-
-    /** So many times as long as a step took lies before the next. */
-    private static final int REST = 3;
-
-    /** The rest is cut short for this pace, or a slow disk's space would never come back. */
-    private static final long LEAST_BYTES_PER_SECOND = 96 << 20;
 
     /** No more than one part in so many of the free space waits here. */
     private static final int PARTS_OF_FREE_SPACE = 2;
@@ -43,7 +32,8 @@ final class SlowDeletes {
     private final CompactionBudget budget;
     private final Room room;
     private final Map<Path, Held> held = new ConcurrentHashMap<>();
-    private long stepBytes = LEAST_STEP_BYTES;
+    private final DeletePace pace = new DeletePace();
+    private long lastStepEnded;
 
     SlowDeletes(CompactionBudget budget, Room room) {
         this.budget = budget;
@@ -55,7 +45,10 @@ final class SlowDeletes {
         long allowed = budget.hasClients() ? spareBytes() : 0;
         for (Path path : files) {
             long bytes = path.toFile().length();
-            if (bytes > LEAST_STEP_BYTES && bytes <= allowed && held.size() < MOST_FILES && !held.containsKey(path)) {
+            if (bytes > DeletePace.LEAST_STEP_BYTES
+                    && bytes <= allowed
+                    && held.size() < MOST_FILES
+                    && !held.containsKey(path)) {
                 allowed -= bytes;
                 HeldFile.of(path).ifPresent(file -> held.put(path, new Held(path, file, bytes, System.nanoTime())));
             }
@@ -88,6 +81,8 @@ final class SlowDeletes {
     void work() {
         Set<Path> synced = new HashSet<>();
         List<Held> gone = held.values().stream().filter(this::isGone).toList();
+        pace.begin(gone.stream().mapToLong(Held::bytes).sum());
+        lastStepEnded = System.nanoTime();
         for (Held next : gone) {
             try {
                 // Or a loss of power could bring the name back, for half a file.
@@ -112,16 +107,12 @@ final class SlowDeletes {
 
     /** False once nothing is left. */
     private boolean step(HeldFile file) throws IOException {
-        budget.awaitDiskTurn(STEP_NANOS);
+        budget.awaitDiskTurn(DeletePace.STEP_NANOS);
         long began = System.nanoTime();
-        boolean hasMore = file.shorten(stepBytes) > 0;
-        long took = System.nanoTime() - began;
-        LockSupport.parkNanos(Math.min(REST * took, 1_000_000_000 * stepBytes / LEAST_BYTES_PER_SECOND));
-        if (took > STEP_NANOS) {
-            stepBytes = Math.max(LEAST_STEP_BYTES, stepBytes / 2);
-        } else if (took < STEP_NANOS / 2 && hasMore) {
-            stepBytes = Math.min(MOST_STEP_BYTES, 2 * stepBytes);
-        }
+        boolean hasMore = file.shorten(pace.stepBytes()) > 0;
+        long waited = began - lastStepEnded;
+        lastStepEnded = System.nanoTime();
+        LockSupport.parkNanos(pace.afterStep(waited, lastStepEnded - began, hasMore));
         return hasMore;
     }
 

@@ -228,6 +228,7 @@ final class Upkeep implements AutoCloseable {
                 }
             });
         }
+        budget.setFarBehind(!farBehind.isEmpty());
         if (room.usableBytes() - overrunOf(disk -> true) < CompactionTurns.LEAST_ROOM_BYTES) {
             turns.requireTurns();
         }

@@ -2,10 +2,13 @@ package dev.decant.storage.work;
 
 import dev.decant.budget.Pools;
 import dev.decant.os.IdleClass;
+import dev.decant.os.ProcessThreads;
 import dev.decant.protocol.support.Bugs;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -13,7 +16,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Runs pieces of work in Linux's idle class, under one rule: a thread is in that class only for the first second of a piece. A watch
- * takes out any other that it finds there. That frees a piece which gets no core, and any thread that the JDK, RocksDB or a pool
+ * takes out any other that it finds there, but for the {@link LentThreads}. That frees a piece which gets no core, and any thread that the JDK, RocksDB or a pool
  * has started from within a piece. A process that may not take threads out of the class never enters it. Journal 4141.
  */
 final class IdleTurns {
@@ -23,6 +26,8 @@ final class IdleTurns {
     private final LongSupplier threadCpuNanos;
     private final boolean isAllowed = IdleClass.canBeLeft();
     private final Starvation starvation = new Starvation();
+    private final List<LentThreads> lent = new CopyOnWriteArrayList<>();
+    private final ProcessThreads threads = new ProcessThreads();
 
     /** When each turn that is under way began, by its thread. */
     private final Map<Integer, Long> turns = new ConcurrentHashMap<>();
@@ -37,6 +42,10 @@ final class IdleTurns {
                     .scheduleWithFixedDelay(
                             Bugs.guarded(this::watch), WATCH_EVERY_MILLIS, WATCH_EVERY_MILLIS, TimeUnit.MILLISECONDS);
         }
+    }
+
+    void lend(LentThreads others) {
+        lent.add(others);
     }
 
     /** False also for a while after turns have got no core. */
@@ -67,10 +76,12 @@ final class IdleTurns {
     }
 
     private void watch() {
-        if (mayHaveStrays.getAndSet(false) || !turns.isEmpty()) {
+        lent.forEach(it -> it.look(threads, System.nanoTime()));
+        if (mayHaveStrays.getAndSet(lent.stream().anyMatch(LentThreads::hasAny)) || !turns.isEmpty()) {
             for (int thread : IdleClass.members()) {
                 Long began = turns.get(thread);
-                if (began == null || System.nanoTime() - began > LONGEST_TURN_NANOS) {
+                boolean isStray = began == null && lent.stream().noneMatch(it -> it.has(thread));
+                if (isStray || (began != null && System.nanoTime() - began > LONGEST_TURN_NANOS)) {
                     IdleClass.takeOut(thread);
                     mayHaveStrays.set(true);
                 }

@@ -107,6 +107,10 @@ public final class PacedWorkers implements Workers {
         return budget.advise(percent);
     }
 
+    public void lend(LentThreads others) {
+        idleTurns.lend(others);
+    }
+
     /** The paced pieces that have not begun. */
     public int waiting() {
         return lines.values().stream().mapToInt(it -> it.queued.get()).sum();

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -163,6 +164,35 @@ class PacedWorkersTest {
         });
 
         assertThat(piece).succeedsWithin(Duration.ofMinutes(2));
+    }
+
+    @Test
+    void aLibrarysThreadIsInTheIdleClassOnlyWhileItMayWait() {
+        assumeIdleClass();
+        AtomicBoolean mayWait = new AtomicBoolean(true);
+        workers.lend(new LentThreads(List.of("of-a-library"), mayWait::get));
+
+        CompletableFuture<Void> thread = CompletableFuture.runAsync(
+                () -> {
+                    while (!schedulingPolicy().equals("5")) {
+                        LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+                    }
+                    mayWait.set(false);
+                    awaitOrdinaryClass();
+                },
+                Pools.of("of-a-library", 1, 1));
+
+        assertThat(thread).succeedsWithin(Duration.ofMinutes(2));
+    }
+
+    @Test
+    void holdsThatFollowEachOtherDoNotKeepANodeFillingForGood() throws InterruptedException {
+        workers.paced(WorkPriority.MOVE, () -> "piece").join();
+        for (int stamp = 1; budget.isFilling(); stamp++) {
+            assertThat(stamp).isLessThan(100);
+            workers.follow(new BackgroundPolicy(0, 0, stamp, 10));
+            Thread.sleep(100);
+        }
     }
 
     @Test
