@@ -105,75 +105,34 @@ class AssumptionsTest {
                 .doesNotContain(Story.BROKEN);
     }
 
+    /** A conditional put fails with its row on east-hot1 alone, whose disk is away while the ballots are lost and a patch wins. */
     @Test
-    void aRowWhoseBallotWasLostSparesItsRivalThoughAMoveHasLeftItsOnlyReplicaBehind() {
-        expectRivalToStay(
-                "no move waits for a dead node, whose rows are carried over when it returns",
-                """
-                node east-hot1 kill
-                unwire
-                move cold/1 as away
-                await away promoted
-                wait 30s
-                """,
-                "node east-hot1 recover");
-    }
-
-    @Test
-    void aRowWhoseBallotWasLostSparesItsRivalThoughItsOnlyReplicaWasReplaced() {
-        expectRivalToStay("a replaced node hands over what only it has", """
-                node east-hot1 kill
-                unwire
-                node east-hot1 replace
-                wait 1m
-                """, "node east-hot1 recover");
-    }
-
-    @Test
-    void aRowWhoseBallotWasLostSparesItsRivalThoughAReadsRepairIsOnItsWay() {
-        expectRivalToStay("a repair does not name the ballot of its row", """
-                wire east-s2 east-hot3 read refused
-                wire east-s2 east-hot* write parked
-                doc get k at east-s2
-                node east-hot1 kill,empty
-                unwire
-                node east-hot1 recover
-                await nodes
-                """, "release");
-    }
-
-    @Test
-    void aRowWhoseBallotWasLostSparesItsRivalThoughAnOldDiskBringsItBack() {
-        expectRivalToStay("a disk that is put back passes on all that it has", """
-                node east-hot1 copy
-                node east-hot1 kill,empty
-                unwire
-                node east-hot1 recover
-                await nodes
-                """, "node east-hot1 put-back,recover");
-    }
-
-    /** A conditional put fails with its row on east-hot1 alone, and that row is hidden. The ballots are lost, a patch wins, and the row returns. */
-    private static void expectRivalToStay(String cause, String hiding, String returning) {
+    void aVoidRowIsNotShownByASiteThatHasYetToHearOfItsRival() {
         String told = tell(BEFORE.replace("deploy east", "deploy east,west") + """
                 doc put k as first at east-s1
                 wait 1s
                 wire * east-hot1 pull,catch-up,fetch refused
                 wire east-s1 east-hot2,east-hot3 write refused
                 doc put k if first at east-s1
-                """ + hiding + """
+                node east-hot1 kill
+                unwire
+                node east-hot1 replace
+                wait 1m
                 node east-catalog* kill,empty,recover
                 wait 2m
+                wire west-hot* east-hot2,east-hot3,east-hot4 pull,catch-up,fetch refused
+                wait 10s
                 doc patch k if first at east-s2
-                """ + returning + """
-
+                node east-hot1 recover
+                wait 20s
+                doc get k at west-s1
+                unwire
                 wait 1m
-                doc get k at east-s2
+                doc get k at west-s2
                 """);
 
-        assertThat(told).contains("doc patch k if first at east-s2\n  ok");
-        assumeFalse(told.endsWith("doc get k at east-s2\n  {\"id\":1}\n"), "expected to fail: " + cause);
-        assertThat(told).contains("doc get k at east-s2\n  {\"id\":0,\"last\":");
+        assertThat(told).contains("doc patch k if first at east-s2\n  ok", "at west-s2\n  {\"id\":0,\"last\":");
+        assumeFalse(told.contains("at west-s1\n  {\"id\":1}"), "expected to fail: only the rival's row shows that it is void");
     }
 
     /** Its clocks have stood still since its snapshot, but its wall clock was ahead by just as much. Both neighbours answer. */

@@ -1,5 +1,6 @@
 package dev.decant.protocol.documents;
 
+import java.util.Optional;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.catalog.TableView;
@@ -52,9 +53,8 @@ public final class Restores {
         LiveSet live = documents.serving(view);
         DocumentVersion version = row.shownVersion();
         return live.newest(row.key()).thenApply(newest -> {
-            Row same = newest.filter(it -> it.version().equals(row.version())
-                            && it.isIntact()
-                            && it.shownVersion().turn().equals(version.turn()))
+            Optional<Row> ofRoot = newest.filter(it -> it.version().equals(row.version()) && it.isIntact());
+            Row same = ofRoot.filter(it -> it.shownVersion().turn().equals(version.turn()))
                     .orElse(row);
             if (same.isDeletion()
                     || !Arrays.equals(same.baseText(), row.baseText())
@@ -64,7 +64,7 @@ public final class Restores {
                         "version-taken",
                         "the key has this version with another text; to change the text, put it");
             }
-            return row.isAmended() ? row : same;
+            return row.isAmended() ? ofRoot.map(row::inErasOf).orElse(row) : same;
         });
     }
 }

@@ -1,5 +1,6 @@
 package dev.decant.protocol.rounds;
 
+import dev.decant.protocol.row.Eras;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.Amendments.Deadline;
@@ -42,6 +43,7 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
      * @param floor the table's, which every new timestamp goes above
      * @param rootFloor what the root of an absent key goes just above
      * @param patchTag what a patch is to be tagged with, or 0 for nothing
+     * @param eras makes those that the row is to have from those that it had
      */
     record Moment(
             long micros,
@@ -50,14 +52,15 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
             int site,
             RandomGenerator random,
             UnaryOperator<Version> marking,
-            long patchTag) {
+            long patchTag,
+            UnaryOperator<Eras> eras) {
         Moment noEarlierThan(long least) {
-            return new Moment(Math.max(micros, least), floor, rootFloor, site, random, marking, patchTag);
+            return new Moment(Math.max(micros, least), floor, rootFloor, site, random, marking, patchTag, eras);
         }
 
         /** It draws here, as a large patch is applied off the loop. */
         Moment withNewTag() {
-            return new Moment(micros, floor, rootFloor, site, random, marking, random.nextLong() | 1);
+            return new Moment(micros, floor, rootFloor, site, random, marking, random.nextLong() | 1, eras);
         }
     }
 
@@ -100,7 +103,11 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
                 ? old.root()
                 : new Version(above(old.root().micros(), now), turn.tag());
         Row base = kind == Kind.PUT ? Row.document(key, turn, text) : Row.deletion(key, turn);
-        return applied(Row.amended(key, root, Amendments.unpatched(turn, base.cell(), deadline)));
+        return applied(Row.amended(
+                key,
+                root,
+                Amendments.unpatched(turn, base.cell(), deadline)
+                        .in(now.eras.apply(row.map(Row::eras).orElse(Eras.NONE)))));
     }
 
     private Effect patched(Row row, Moment now) {
@@ -125,7 +132,7 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
         tags.compute(now.site, (site, earlier) -> now.patchTag == 0 ? null : now.patchTag);
         PatchedFields fields = old.fields().merge(changes.build());
         Row patched = Row.amended(
-                row.key(), row.version(), new Amendments(old.turn(), old.base(), old.deadline(), seen, fields, tags));
+                row.key(), row.version(), new Amendments(old.turn(), old.base(), old.deadline(), seen, fields, tags, now.eras.apply(old.eras())));
         // Several sites' patches can together pass the limits. Such a row may then change, but not grow.
         boolean isTooLarge = patched.cell().length > Math.max(CELL_BYTES, row.cell().length)
                 || (patched.cell().length > DOCUMENT_BYTES
@@ -155,7 +162,7 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
         return applied(Row.amended(
                 row.key(),
                 row.version(),
-                Amendments.unpatched(turn, Row.deletion(row.key(), turn).cell(), Deadline.NONE)));
+                Amendments.unpatched(turn, Row.deletion(row.key(), turn).cell(), Deadline.NONE).in(now.eras.apply(row.eras()))));
     }
 
     private static long above(long micros, Moment now) {

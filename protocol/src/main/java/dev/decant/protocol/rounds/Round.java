@@ -87,6 +87,7 @@ final class Round {
     private List<Long> clocks = List.of();
     private long closed;
     private long ballotGroup;
+    private long lostEpoch;
 
     /** As the requests that have been judged leave it. */
     private Optional<Row> row = Optional.empty();
@@ -199,6 +200,7 @@ final class Round {
         requireGranted(promise);
         requireSettled(promise.epochs().unsettled());
         ballotGroup = promise.group();
+        lostEpoch = promise.epochs().lost();
         clocks = promise.clocks();
         inherited = Proposal.inheritedFrom(promise, setting.ports.level());
         closed = inherited.closed();
@@ -247,7 +249,8 @@ final class Round {
                 site,
                 loop.random(),
                 setting.views::marked,
-                0);
+                0,
+                setting.ports.level().hasReached(FormatLevel.V6) ? eras -> eras.after(site, lostEpoch) : eras -> eras);
         Optional<Row> inheritedRow = inherited
                 .stamps()
                 .filter(it -> it.areOutdatedBy(read, site))

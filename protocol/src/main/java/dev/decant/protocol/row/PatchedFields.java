@@ -1,5 +1,6 @@
 package dev.decant.protocol.row;
 
+import java.util.function.IntPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -51,6 +52,19 @@ public final class PatchedFields extends AbstractMap<String, Amendments.Field> {
             }
             if (order >= 0) {
                 theirs.advance();
+            }
+        }
+        return new PatchedFields(out.putInt(0, count).flip());
+    }
+
+    /** Without the names that those sites have patched last. */
+    PatchedFields without(IntPredicate sites) {
+        ByteBuffer out = ByteBuffer.allocate(bytes.limit()).putInt(0);
+        int count = 0;
+        for (Cursor own = new Cursor(bytes); !own.isAtEnd(); own.advance()) {
+            if (!sites.test(own.site())) {
+                own.copyTo(out);
+                count++;
             }
         }
         return new PatchedFields(out.putInt(0, count).flip());
@@ -116,6 +130,10 @@ public final class PatchedFields extends AbstractMap<String, Amendments.Field> {
                 return true;
             }
             return Amendments.Field.ORDER.compare(field(), other.field()) >= 0;
+        }
+
+        int site() {
+            return all.getInt(nameEnd + Long.BYTES);
         }
 
         private Amendments.Field field() {

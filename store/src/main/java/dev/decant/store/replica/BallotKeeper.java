@@ -118,7 +118,7 @@ final class BallotKeeper {
                 lastSealed,
                 closedOf(marks),
                 loss,
-                lost.map(BallotCalls::unsettledIn).orElse(List.of()));
+                lost.map(BallotCalls::unsettledIn).orElse(List.of()), closedOf(lost));
     }
 
     private CompletableFuture<BallotCalls.Entered> enter(BallotCalls.Enter enter) {
