@@ -43,6 +43,10 @@ import java.util.function.Function;
  * </ol>
  */
 public final class SiteJoiner {
+    /** What an operator is told of a site that can never join. */
+    public static final String SHUT_OUT = "the other sites have retired each other meanwhile, and this one has heard both sides. "
+            + "It has served nothing: retire it on each side, and add a site of another name";
+
     private static final int COPIES_AT_ONCE = 16;
     private static final int TABLES_AT_ONCE = 256;
 
@@ -137,10 +141,21 @@ public final class SiteJoiner {
                                 .record(
                                         Event.STEP_FAILED,
                                         settings.site(),
-                                        "cannot join yet: "
-                                                + Async.cause(failure).getMessage());
+                                        isShutOut()
+                                                ? "cannot join: " + SHUT_OUT
+                                                : "cannot join yet: " + Async.cause(failure).getMessage());
                     }
                 });
+    }
+
+    /** A fence spreads to a site that is not counted yet without its agreement, as its catalog may need the fence to join. Journal 2621. */
+    private boolean isShutOut() {
+        return replicas.store()
+                .charters()
+                .known()
+                .filter(charter -> charter.sites().stream()
+                        .allMatch(it -> it.equals(settings.site()) || charter.isFenced(it, settings.site())))
+                .isPresent();
     }
 
     /** The others may have fenced without this site's agreement, which its guests would need to leave their host in time. */

@@ -322,6 +322,14 @@ public final class SimulatedStore extends Backend {
                 .orElse("");
     }
 
+    /** A group of ballots that has yet to say which tables' groups its loss has left unsettled, in words, or empty. */
+    public String unreopened() {
+        return operator.unreopened()
+                .map(it -> it + " has not been reopened after a loss of ballots")
+                .findFirst()
+                .orElse("");
+    }
+
     boolean isListedAsRemoved(SimulatedNode node) {
         return visible(node.site(), MetadataPartition.everywhere("standings")).stream()
                 .anyMatch(line -> line.key().equals(node.self().name())

@@ -140,22 +140,28 @@ public final class StoreOperator {
 
     /** Those whose keys take no conditions in some site until every replica in the remaining sites has answered, as that site has lost ballots. */
     List<Trio> unsettled() {
-        List<Trio> waiting = new ArrayList<>();
-        for (Trio ballots : store.trios().all()) {
-            if (Group.isOfBallots(ballots.group())) {
-                List<Long> groups = ballots.members().stream()
-                        .flatMap(it ->
-                                it.folder().image().row(Shard.ofBallots(ballots.group()), BallotCalls.LOSSES).stream())
-                        .reduce(Row::merge)
-                        .map(BallotCalls::unsettledIn)
-                        .orElse(List.of());
-                store.trios().all().stream()
-                        .filter(it -> groups.contains(it.group()) && !store.isFenced(ballots.site()))
-                        .filter(it -> !store.isFenced(it.site()))
-                        .forEach(waiting::add);
-            }
-        }
-        return waiting;
+        return ballotGroups()
+                .map(it -> lossesOf(it).map(BallotCalls::unsettledIn).orElse(List.of()))
+                .flatMap(groups -> store.trios().all().stream()
+                        .filter(it -> groups.contains(it.group()) && !store.isFenced(it.site())))
+                .toList();
+    }
+
+    /** The ballot groups that have yet to list those. */
+    Stream<Trio> unreopened() {
+        return ballotGroups()
+                .filter(it -> !store.isOutside(it.site()))
+                .filter(it -> lossesOf(it).filter(losses -> losses.claim() != 0).isPresent());
+    }
+
+    private Stream<Trio> ballotGroups() {
+        return store.trios().all().stream().filter(it -> Group.isOfBallots(it.group()) && !store.isFenced(it.site()));
+    }
+
+    private static Optional<Row> lossesOf(Trio ballots) {
+        return ballots.members().stream()
+                .flatMap(it -> it.folder().image().row(Shard.ofBallots(ballots.group()), BallotCalls.LOSSES).stream())
+                .reduce(Row::merge);
     }
 
     private boolean hasNeedlessStall(int site) {

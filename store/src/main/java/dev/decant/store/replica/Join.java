@@ -394,6 +394,7 @@ final class Join {
         waitingFor = sites::waitingFor;
         CompletableFuture<Void> covered = sites.cover();
         endIfNewAndUnused(covered, null);
+        answers.stream().filter(it -> !it.voice().voting()).forEach(it -> takeAllOnceItVotes(it.from(), covered));
         if (core.roster().group().seats() == Group.FULL_SEATS) {
             giveUpOnceNeighboursVote(covered);
         }
@@ -407,6 +408,24 @@ final class Join {
                 ofOtherSites.complete(instead);
             } else if (!ofOtherSites.isDone()) {
                 endIfNewAndUnused(ofOtherSites, instead);
+            }
+        });
+    }
+
+    /** It then has what the other sites had, and is near. From those, each page of a long log takes two round trips. */
+    private void takeAllOnceItVotes(Holder neighbour, CompletableFuture<Void> covered) {
+        core.after(core.limits().probeEvery(), () -> {
+            if (!covered.isDone()) {
+                Async.whenEnded(
+                        ping(neighbour)
+                                .thenCompose(heard -> heard.voice().voting()
+                                        ? follower.catchUp(neighbour).thenApply(taken -> true)
+                                        : CompletableFuture.completedFuture(false)),
+                        (hasTaken, failure) -> {
+                            if (failure != null || !hasTaken) {
+                                takeAllOnceItVotes(neighbour, covered);
+                            }
+                        });
             }
         });
     }
