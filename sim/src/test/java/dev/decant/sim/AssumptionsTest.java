@@ -132,7 +132,9 @@ class AssumptionsTest {
                 """);
 
         assertThat(told).contains("doc patch k if first at east-s2\n  ok", "at west-s2\n  {\"id\":0,\"last\":");
-        assumeFalse(told.contains("at west-s1\n  {\"id\":1}"), "expected to fail: only the rival's row shows that it is void");
+        assumeFalse(
+                told.contains("at west-s1\n  {\"id\":1}"),
+                "expected to fail: only the rival's row shows that it is void");
     }
 
     /** Its clocks have stood still since its snapshot, but its wall clock was ahead by just as much. Both neighbours answer. */

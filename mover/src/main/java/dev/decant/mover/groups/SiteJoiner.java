@@ -44,8 +44,9 @@ import java.util.function.Function;
  */
 public final class SiteJoiner {
     /** What an operator is told of a site that can never join. */
-    public static final String SHUT_OUT = "the other sites have retired each other meanwhile, and this one has heard both sides. "
-            + "It has served nothing: retire it on each side, and add a site of another name";
+    public static final String SHUT_OUT =
+            "the other sites have retired each other meanwhile, and this one has heard both sides. "
+                    + "It has served nothing: retire it on each side, and add a site of another name";
 
     private static final int COPIES_AT_ONCE = 16;
     private static final int TABLES_AT_ONCE = 256;
@@ -143,7 +144,8 @@ public final class SiteJoiner {
                                         settings.site(),
                                         isShutOut()
                                                 ? "cannot join: " + SHUT_OUT
-                                                : "cannot join yet: " + Async.cause(failure).getMessage());
+                                                : "cannot join yet: "
+                                                        + Async.cause(failure).getMessage());
                     }
                 });
     }

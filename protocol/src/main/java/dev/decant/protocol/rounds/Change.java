@@ -1,11 +1,11 @@
 package dev.decant.protocol.rounds;
 
-import dev.decant.protocol.row.Eras;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.Amendments.Deadline;
 import dev.decant.protocol.row.Backfill;
 import dev.decant.protocol.row.DocumentVersion;
+import dev.decant.protocol.row.Eras;
 import dev.decant.protocol.row.JsonMembers;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.PatchedFields;
@@ -132,7 +132,9 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
         tags.compute(now.site, (site, earlier) -> now.patchTag == 0 ? null : now.patchTag);
         PatchedFields fields = old.fields().merge(changes.build());
         Row patched = Row.amended(
-                row.key(), row.version(), new Amendments(old.turn(), old.base(), old.deadline(), seen, fields, tags, now.eras.apply(old.eras())));
+                row.key(),
+                row.version(),
+                new Amendments(old.turn(), old.base(), old.deadline(), seen, fields, tags, now.eras.apply(row.eras())));
         // Several sites' patches can together pass the limits. Such a row may then change, but not grow.
         boolean isTooLarge = patched.cell().length > Math.max(CELL_BYTES, row.cell().length)
                 || (patched.cell().length > DOCUMENT_BYTES
@@ -162,7 +164,8 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
         return applied(Row.amended(
                 row.key(),
                 row.version(),
-                Amendments.unpatched(turn, Row.deletion(row.key(), turn).cell(), Deadline.NONE).in(now.eras.apply(row.eras()))));
+                Amendments.unpatched(turn, Row.deletion(row.key(), turn).cell(), Deadline.NONE)
+                        .in(now.eras.apply(row.eras()))));
     }
 
     private static long above(long micros, Moment now) {

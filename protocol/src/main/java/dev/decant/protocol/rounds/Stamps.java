@@ -1,6 +1,7 @@
 package dev.decant.protocol.rounds;
 
 import static dev.decant.protocol.row.Amendments.SITE_SHIFT;
+
 import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;

@@ -1,6 +1,5 @@
 package dev.decant.protocol.row;
 
-import java.util.function.IntPredicate;
 import dev.decant.protocol.Safeguard;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * What has become of a row since its <em>root</em>, the last plain write. Conditional writes, patches and

@@ -185,7 +185,8 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
         return amended(
                 key,
                 version(),
-                new Amendments(old.turn(), old.base(), deadline, old.seen(), old.fields(), old.patchTags(), old.eras()));
+                new Amendments(
+                        old.turn(), old.base(), deadline, old.seen(), old.fields(), old.patchTags(), old.eras()));
     }
 
     /** The same write, in the eras of that row of its key. None of it is then void beside that row. */

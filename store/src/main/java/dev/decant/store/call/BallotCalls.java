@@ -77,7 +77,7 @@ public final class BallotCalls {
             @Tag(3) long closed,
             @Tag(4) long loss,
             @Tag(64) List<Long> unsettled,
- @Tag(65) long lost) {}
+            @Tag(65) long lost) {}
 
     /** A ticket that is not let in within its patience keeps its place for a while, so that it can ask again. */
     public record Enter(

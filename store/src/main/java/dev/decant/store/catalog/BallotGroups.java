@@ -129,7 +129,8 @@ final class BallotGroups implements BallotStore {
                                     Math.max(one.body().loss(), other.body().loss()),
                                     // Either may have an older list, which at worst keeps a round waiting.
                                     Stream.concat(one.body().unsettled().stream(), other.body().unsettled().stream())
-                                            .toList(), Math.max(one.body().lost(), other.body().lost())),
+                                            .toList(),
+                                    Math.max(one.body().lost(), other.body().lost())),
                             List.of(one.voice().clockMicros(), other.voice().clockMicros()));
                 });
     }

@@ -118,7 +118,8 @@ final class BallotKeeper {
                 lastSealed,
                 closedOf(marks),
                 loss,
-                lost.map(BallotCalls::unsettledIn).orElse(List.of()), closedOf(lost));
+                lost.map(BallotCalls::unsettledIn).orElse(List.of()),
+                closedOf(lost));
     }
 
     private CompletableFuture<BallotCalls.Entered> enter(BallotCalls.Enter enter) {
