@@ -1,5 +1,7 @@
 package dev.decant.storage;
 
+import dev.decant.protocol.port.EventListener;
+import dev.decant.protocol.port.FillStage;
 import dev.decant.budget.WorkBudget;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.storage.disk.CompactionBudget;
@@ -18,6 +20,7 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
 
     private final WorkBudget budget;
     private final Stalls stalls;
+    private final EventListener events;
     private final Timer syncs;
     private final Counter fromMemory;
     private final Counter fromFiles;
@@ -27,7 +30,8 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
     private final Counter ingestedAsWrites;
     private volatile boolean isFarBehind;
 
-    NodeBudget(WorkBudget budget, MeterRegistry meters) {
+    NodeBudget(WorkBudget budget, MeterRegistry meters, EventListener events) {
+        this.events = events;
         this.budget = budget;
         stalls = new Stalls(meters);
         syncs = Timer.builder("decant.storage.sync")
@@ -123,6 +127,11 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
     @Override
     public void ingested(long bytes, boolean asFiles) {
         (asFiles ? ingestedAsFiles : ingestedAsWrites).increment((double) bytes);
+    }
+
+    @Override
+    public Runnable begin(FillStage stage) {
+        return events.begin(stage);
     }
 
     @Override

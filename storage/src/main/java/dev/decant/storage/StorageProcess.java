@@ -79,7 +79,8 @@ final class StorageProcess {
         PrometheusMeterRegistry meters = Meters.of(loop);
         LongSupplier threadCpuNanos = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
         WorkBudget budget = new WorkBudget(() -> cores);
-        NodeBudget diskBudget = new NodeBudget(budget, meters);
+        LoggingEventListener events = new LoggingEventListener(meters);
+        NodeBudget diskBudget = new NodeBudget(budget, meters, events);
         PacedWorkers workers = new PacedWorkers(config.name(), loop, budget, cores, threadCpuNanos);
         diskBudget.threadsThatGiveWay().forEach(workers::lend);
         RocksDisks.Setup setup = new RocksDisks.Setup(
@@ -93,7 +94,7 @@ final class StorageProcess {
                 files,
                 disks,
                 workers,
-                new LoggingEventListener(meters),
+                events,
                 ConfiguredBuckets.open(config.buckets(), loop),
                 new PacedWorkers(config.name(), loop, budget, Math.max(cores, WAITING_FOR_BUCKETS), threadCpuNanos));
         loop.reportBugsTo(ports.events());

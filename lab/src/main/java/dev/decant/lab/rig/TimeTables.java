@@ -1,5 +1,7 @@
 package dev.decant.lab.rig;
 
+import java.util.Locale;
+import dev.decant.protocol.port.FillStage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -33,6 +35,7 @@ final class TimeTables {
         if (!tables.filled.isEmpty()) {
             tables.shares();
             tables.lastMachines();
+            tables.stages();
             tables.threads();
         }
         return String.join("\n", tables.lines) + "\n";
@@ -120,6 +123,32 @@ final class TimeTables {
                 node.secondsWaitingForBudget(),
                 node.secondsWithoutWork(),
                 100 * node.total(UseProbe.STOLEN) / node.coreSeconds());
+    }
+
+    /** A stage's seconds, over those of the batch, are the mean number of pieces that were in it. Held time counts in a piece's own. */
+    private void stages() {
+        List<NodeTime> all = machines.stream().map(use -> NodeTime.until(use, batch, batch.promoted())).toList();
+        head("a piece's stage", "times passed", "ms each", "pieces in it, median machine", "the most", "which was", "its ms each");
+        for (FillStage stage : FillStage.values()) {
+            String name = stage.name().toLowerCase(Locale.ROOT).replace('_', '-');
+            ToDoubleFunction<NodeTime> seconds = it -> it.total(UseProbe.FILL + "seconds_total." + name);
+            ToDoubleFunction<NodeTime> passed = it -> it.total(UseProbe.FILL + "passed_total." + name);
+            List<NodeTime> met = all.stream()
+                    .filter(it -> passed.applyAsDouble(it) > 0)
+                    .sorted(Comparator.comparingDouble(seconds))
+                    .toList();
+            if (!met.isEmpty()) {
+                NodeTime most = met.get(met.size() - 1);
+                row(
+                        name,
+                        Math.round(sum(met, passed)),
+                        1e3 * sum(met, seconds) / sum(met, passed),
+                        seconds.applyAsDouble(met.get(met.size() / 2)) / batch.secondsToPromote(),
+                        seconds.applyAsDouble(most) / batch.secondsToPromote(),
+                        most.use().name(),
+                        1e3 * seconds.applyAsDouble(most) / passed.applyAsDouble(most));
+            }
+        }
     }
 
     private void threads() {

@@ -1,5 +1,7 @@
 package dev.decant.lab.rig;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -27,8 +29,10 @@ final class UseProbe {
     static final String RAN = "ran.";
     static final String QUEUED = "queued.";
     static final String NODE = "decant_storage_";
+    static final String FILL = "decant_fill_";
 
     private static final double TICKS_PER_SECOND = 100;
+    private static final Pattern STAGE = Pattern.compile("[{,]stage=\"([a-z-]+)\"");
     private static final int SECTOR_BYTES = 512;
     private static final int SCRAPE_MILLIS = 500;
 
@@ -68,17 +72,22 @@ final class UseProbe {
                 STOLEN, sum(ticks, 8) / TICKS_PER_SECOND);
     }
 
-    /** A node's metrics, each summed over its labels. Histograms are left out. */
+    /** A node's metrics, each summed over its labels, but for a fill's stage, which follows the name. Histograms are left out. */
     static Map<String, Double> nodeFigures(String prometheusText) {
         Map<String, Double> figures = new TreeMap<>();
         prometheusText
                 .lines()
-                .filter(line -> line.startsWith(NODE) && !line.contains("_bucket{"))
+                .filter(line -> (line.startsWith(NODE) || line.startsWith(FILL)) && !line.contains("_bucket{"))
                 .forEach(line -> figures.merge(
-                        line.split("[{ ]", 2)[0],
+                        line.split("[{ ]", 2)[0] + stageIn(line),
                         Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)),
                         Double::sum));
         return figures;
+    }
+
+    private static String stageIn(String line) {
+        Matcher stage = STAGE.matcher(line);
+        return stage.find() ? "." + stage.group(1) : "";
     }
 
     /** Only whole devices count, or a partition's and a volume's bytes would count twice. */

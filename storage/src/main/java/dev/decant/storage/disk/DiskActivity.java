@@ -1,5 +1,7 @@
 package dev.decant.storage.disk;
 
+import dev.decant.protocol.port.FillStage;
+
 /** Hears, on any thread, what a node's disks do: for its budget and its metrics. */
 public interface DiskActivity {
     DiskActivity UNHEARD = new DiskActivity() {};
@@ -26,4 +28,9 @@ public interface DiskActivity {
 
     /** @param asFiles false if the rows went through the write-ahead log instead */
     default void ingested(long bytes, boolean asFiles) {}
+
+    /** Gives what is run as the stage ends. */
+    default Runnable begin(FillStage stage) {
+        return () -> {};
+    }
 }

@@ -1,5 +1,7 @@
 package dev.decant.storage.disk;
 
+import dev.decant.protocol.port.StageClock;
+import dev.decant.protocol.port.FillStage;
 import dev.decant.budget.Slices;
 import dev.decant.os.PageCache;
 import dev.decant.store.port.Image;
@@ -25,13 +27,15 @@ final class ImageParts {
     private ImageParts() {}
 
     /** Gives the checksum of all that the visitor was shown. */
-    static int forEach(Image image, Consumer<ByteBuffer> visitor) {
+    static int forEach(Image image, StageClock clock, Consumer<ByteBuffer> visitor) {
         ByteBuffer buffer = borrow();
         try {
             CRC32C sum = new CRC32C();
             for (long at = 0; at < image.bytes(); at += FETCHED_BYTES) {
                 int fetched = (int) Math.min(FETCHED_BYTES, image.bytes() - at);
+                clock.enter(FillStage.FETCHING);
                 image.read(at, buffer.slice(0, fetched));
+                clock.enter(FillStage.WRITING);
                 sum.update(buffer.slice(0, fetched));
                 for (int from = 0; from < fetched; from += PART_BYTES) {
                     Slices.beforeDisk();

@@ -1,5 +1,6 @@
 package dev.decant.storage.disk;
 
+import dev.decant.protocol.port.StageClock;
 import dev.decant.budget.Slices;
 import dev.decant.os.MemoryFile;
 import dev.decant.protocol.port.Unavailable;
@@ -101,7 +102,7 @@ record RocksImages(Database database, Staging staging) implements FileImages {
         return refusing(() -> {
             try (MemoryFile file = new MemoryFile();
                     FileChannel out = FileChannel.open(file.path(), StandardOpenOption.WRITE)) {
-                ImageParts.forEach(image, part -> refusing(() -> out.write(part)));
+                ImageParts.forEach(image, new StageClock(DiskActivity.UNHEARD::begin), part -> refusing(() -> out.write(part)));
                 return read(file.path(), RocksImages::all);
             }
         });

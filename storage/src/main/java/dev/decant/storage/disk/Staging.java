@@ -1,5 +1,7 @@
 package dev.decant.storage.disk;
 
+import dev.decant.protocol.port.StageClock;
+import dev.decant.protocol.port.FillStage;
 import dev.decant.budget.Slices;
 import dev.decant.os.GentleWrites;
 import dev.decant.os.PageCache;
@@ -85,8 +87,11 @@ final class Staging {
     Disk.StagedFile stage(Image image, Consumer<Path> check) {
         requireRoomFor(image.bytes());
         Staged staged = new Staged(this, newName(), image.bytes());
+        StageClock clock = new StageClock(activity::begin);
         try {
-            if (write(image, staged.file) != ImageParts.checksumOnDisk(staged.file)) {
+            int received = write(image, staged.file, clock);
+            clock.enter(FillStage.CHECKING);
+            if (received != ImageParts.checksumOnDisk(staged.file)) {
                 throw new Unavailable("its disk has not kept a file of a copy as it was written");
             }
             check.accept(staged.file);
@@ -96,6 +101,8 @@ final class Staging {
         } catch (Unavailable refusal) {
             staged.discard();
             throw refusal;
+        } finally {
+            clock.end();
         }
         // With memory to spare, clients find the new copy in it. Else it would push out the rows that they read now.
         if (!PageCache.hasRoom()) {
@@ -105,9 +112,9 @@ final class Staging {
     }
 
     /** Gives the checksum. The database is not in use while a part is fetched, or its closing would wait for a silent builder. */
-    private int write(Image image, Path file) throws IOException {
+    private int write(Image image, Path file, StageClock clock) throws IOException {
         try (GentleWrites out = database.use(rocks -> new GentleWrites(file))) {
-            int checksum = ImageParts.forEach(image, part -> database.run(rocks -> out.add(part)));
+            int checksum = ImageParts.forEach(image, clock, part -> database.run(rocks -> out.add(part)));
             database.run(rocks -> out.sync());
             return checksum;
         }

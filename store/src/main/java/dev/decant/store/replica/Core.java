@@ -1,5 +1,7 @@
 package dev.decant.store.replica;
 
+import dev.decant.protocol.port.StageClock;
+import dev.decant.protocol.port.FillStage;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.ProtocolLoop;
@@ -129,6 +131,10 @@ record Core(
     Duration restAfter(int failures) {
         Duration rest = limits().retryAfter().dividedBy(4).multipliedBy(1L << Math.min(failures, 16));
         return rest.compareTo(limits().probeEvery()) < 0 ? rest : limits().probeEvery();
+    }
+
+    StageClock pieceIn(FillStage first) {
+        return context.ports().events().pieceIn(first);
     }
 
     void record(Event event, String detail) {

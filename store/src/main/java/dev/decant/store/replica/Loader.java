@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import dev.decant.protocol.port.FillStage;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Row;
@@ -64,7 +65,7 @@ final class Loader {
 
     CompletableFuture<Void> load(List<Piece> pieces, Optional<WorkPriority> pace) {
         long bytes = pieces.stream().mapToLong(it -> Rows.weight(it.rows())).sum();
-        return withRoom(bytes, pace, () -> enqueue(pieces, bytes, pace));
+        return withRoom(bytes, pace, () -> core.pieceIn(FillStage.MERGING).during(() -> enqueue(pieces, bytes, pace)));
     }
 
     private CompletableFuture<Void> enqueue(List<Piece> pieces, long bytes, Optional<WorkPriority> pace) {

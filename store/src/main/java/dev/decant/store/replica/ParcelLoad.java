@@ -1,5 +1,7 @@
 package dev.decant.store.replica;
 
+import dev.decant.protocol.port.StageClock;
+import dev.decant.protocol.port.FillStage;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
@@ -24,6 +26,7 @@ final class ParcelLoad {
     private final Shard shard;
     private final Parcel parcel;
     private final Optional<WorkPriority> pace;
+    private final StageClock clock;
 
     ParcelLoad(
             Core core,
@@ -37,11 +40,16 @@ final class ParcelLoad {
         this.rivals = new Rivals(core, watching, Map.of(shard, parcel.span()));
         this.shard = shard;
         this.parcel = parcel;
+        this.clock = core.pieceIn(FillStage.PREPARING);
         this.pace = pace.map(WorkPriority::onceBegun);
     }
 
     /** Gives the rows that are left to be merged: none, or else all. */
     CompletableFuture<List<Row>> run(Runnable onIngested) {
+        return clock.during(() -> take(onIngested));
+    }
+
+    private CompletableFuture<List<Row>> take(Runnable onIngested) {
         KeySpan span = parcel.span();
         if (span.isEmpty()
                 || !span.within(shard.range()).equals(span)
@@ -61,6 +69,7 @@ final class ParcelLoad {
                     if (isSealed()) {
                         return CompletableFuture.completedFuture(List.of());
                     }
+                    clock.enter(FillStage.MERGING);
                     core.record(Event.FILE_BUILT_AGAIN, "");
                     return workers.at(pace, () -> parcel.unpack(core.disk().images()));
                 });
@@ -68,6 +77,7 @@ final class ParcelLoad {
 
     /** Nobody may read these rows again before clients do. */
     private CompletableFuture<List<Row>> requireShown(DiskSnapshot afterIngest) {
+        clock.enter(FillStage.READING_BACK);
         RowView disk = new RowView(afterIngest, Unavailable::new);
         return Async.call(() -> parcel.isReadBack()
                         ? workers.at(pace, () -> hasTheParcelsRows(disk))
@@ -101,9 +111,11 @@ final class ParcelLoad {
     }
 
     private CompletableFuture<Optional<DiskSnapshot>> stageAndIngest() {
-        return workers.at(pace, () -> parcel.stage(shard, core.disk().images()))
+        clock.enter(FillStage.AWAITING_FETCH);
+        return workers.at(pace, clock.entering(FillStage.STAGING, () -> parcel.stage(shard, core.disk().images())))
+                .whenComplete((files, failure) -> clock.enter(FillStage.AWAITING_INGEST))
                 .thenCompose(files -> core.queue()
-                        .betweenSyncs(() -> ingest(files))
+                        .betweenSyncs(clock.entering(FillStage.INGESTING, () -> ingest(files)))
                         .whenComplete((ingested, failure) -> {
                             if (failure == null ? ingested.isEmpty() : core.isOpen()) {
                                 files.forEach(Disk.StagedFile::discard);

@@ -1,5 +1,7 @@
 package dev.decant.store.transfer;
 
+import dev.decant.protocol.port.StageClock;
+import dev.decant.protocol.port.FillStage;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
@@ -52,13 +54,15 @@ final class LogVerifier {
         if (comparing >= MOST_COMPARISONS_AT_ONCE) {
             throw new Unavailable("too many pieces wait to be compared");
         }
-        CompletableFuture<Comparison> comparison = bench.read(piece.pace(), snapshot -> {
+        StageClock clock = bench.pieceIn(FillStage.AWAITING_COMPARISON);
+        CompletableFuture<Comparison> comparison = clock.during(() -> bench.read(piece.pace(), snapshot -> {
+            clock.enter(FillStage.COMPARING);
             ShardRecord shard = Workbench.requireFilled(snapshot.shard(piece.source()));
             return new Comparison(
                     Pages.differing(snapshot, piece.source(), piece.span(), piece.leaves()),
                     snapshot.vector(),
                     shard.lineage());
-        });
+        }));
         comparing++;
         Piece kept = new Piece(piece.id(), piece.span(), piece.rows(), piece.bytes(), piece.leftOut(), comparison);
         Fill fill = fillOf(piece.source(), piece.target());

@@ -1,5 +1,7 @@
 package dev.decant.store.transfer;
 
+import dev.decant.protocol.port.StageClock;
+import dev.decant.protocol.port.FillStage;
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Key;
@@ -57,7 +59,7 @@ final class PieceSender {
     }
 
     CompletableFuture<Outcome> send(Send send, BooleanSupplier wanted) {
-        return (send.forQuorum() ? bench.coverQuorum(send.from(), send.pace(), wanted) : Async.done())
+        return (send.forQuorum() ? bench.pieceIn(FillStage.COVERING_QUORUM).during(() -> bench.coverQuorum(send.from(), send.pace(), wanted)) : Async.done())
                 .thenCompose(covered -> send.start().isPresent()
                         ? CompletableFuture.completedFuture(new ScanAllowance(send.bytes()))
                         : bench.allowanceFor(send.from(), send.pace()))
@@ -127,7 +129,9 @@ final class PieceSender {
                     .thenApply(verified -> new Begun(verified, Async.done()));
         }
         CompletableFuture<Extent> built = new CompletableFuture<>();
+        StageClock clock = bench.pieceIn(FillStage.AWAITING_ROOM);
         CompletableFuture<Void> delivered = deliveries.withRoom(pace, () -> {
+            clock.enter(FillStage.AWAITING_BUILD);
             Errands.requireWanted(wanted);
             long id = bench.ports().loop().random().nextLong() | 1;
             Way way = new Way(id, canFetch(send.to()), canProve(send));
@@ -136,17 +140,20 @@ final class PieceSender {
                     .group(send.to().shard().group())
                     .thenCompose(group -> takenKeys(send.to(), rest)
                             .thenCompose(taken -> bench.read(pace, snapshot -> {
+                                clock.enter(FillStage.BUILDING);
                                 try (Packer packer = packerFor(send.to().shard(), group.cold(), taken)) {
                                     return reader.pack(snapshot, send, rest, packer, way);
                                 }
                             })))
                     .thenCompose(piece -> {
+                        clock.enter(FillStage.DELIVERING);
                         CompletableFuture<Void> taken = deliver(send, piece, id, wanted);
                         built.complete(piece.extent());
                         return taken;
                     });
         });
         Async.whenEnded(delivered, (taken, failure) -> {
+            clock.end();
             if (failure != null) {
                 built.completeExceptionally(failure);
             }

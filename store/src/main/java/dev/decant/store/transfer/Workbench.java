@@ -1,5 +1,7 @@
 package dev.decant.store.transfer;
 
+import dev.decant.protocol.port.StageClock;
+import dev.decant.protocol.port.FillStage;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Unavailable;
@@ -45,6 +47,10 @@ record Workbench(
 
     <T> CompletableFuture<T> work(Optional<WorkPriority> pace, Supplier<T> work) {
         return ports.workers().at(pace, work);
+    }
+
+    StageClock pieceIn(FillStage first) {
+        return ports.events().pieceIn(first);
     }
 
     <T> CompletableFuture<T> withSnapshot(Function<ReplicaSnapshot, CompletableFuture<T>> work) {

@@ -1,5 +1,6 @@
 package dev.decant.wire.process;
 
+import dev.decant.protocol.port.FillStage;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.port.Event;
@@ -19,8 +20,10 @@ public final class LoggingEventListener implements EventListener {
     private static final Logger LOG = LoggerFactory.getLogger("protocol");
 
     private final Map<Event, Counter> counters = new EnumMap<>(Event.class);
+    private final StageMeters stages;
 
     public LoggingEventListener(MeterRegistry meters) {
+        stages = new StageMeters(meters);
         for (Event event : Event.values()) {
             counters.put(
                     event,
@@ -47,6 +50,11 @@ public final class LoggingEventListener implements EventListener {
             line = line.addKeyValue("subject", subject);
         }
         line.addKeyValue("detail", detail).log(nameOf(event));
+    }
+
+    @Override
+    public Runnable begin(FillStage stage) {
+        return stages.begin(stage);
     }
 
     private static Level levelOf(Event event) {
