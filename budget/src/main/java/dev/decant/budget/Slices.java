@@ -29,16 +29,14 @@ public final class Slices {
     private static final ThreadLocal<@Nullable Slices> CURRENT = new ThreadLocal<>();
 
     private final WorkBudget budget;
-    private final WorkPriority priority;
     private final LongSupplier costSoFar;
     private final long slicedUntil;
     private long sliceBegan = System.nanoTime();
     private long yieldedAt = sliceBegan;
     private long paidNanos;
 
-    private Slices(WorkBudget budget, WorkPriority priority, LongSupplier costSoFar) {
+    private Slices(WorkBudget budget, LongSupplier costSoFar) {
         this.budget = budget;
-        this.priority = priority;
         this.costSoFar = costSoFar;
         this.slicedUntil = sliceBegan + LONGEST_SLICED_NANOS;
     }
@@ -49,7 +47,7 @@ public final class Slices {
      * @param costSoFar in nanoseconds of the budget
      */
     public static long run(WorkBudget budget, WorkPriority priority, LongSupplier costSoFar, Runnable piece) {
-        Slices slices = new Slices(budget, priority, costSoFar);
+        Slices slices = new Slices(budget, costSoFar);
         CURRENT.set(priority.canWait() ? slices : null);
         try {
             piece.run();
@@ -86,7 +84,7 @@ public final class Slices {
         if (now - sliceBegan >= SLICE_NANOS && slicedUntil - sliceBegan > 0) {
             long cost = costSoFar.getAsLong() - paidNanos;
             paidNanos += cost;
-            budget.payForSlice(priority, cost, slicedUntil);
+            budget.payForSlice(cost, slicedUntil);
             sliceBegan = System.nanoTime();
         }
     }

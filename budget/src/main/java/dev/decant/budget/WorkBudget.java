@@ -92,8 +92,8 @@ public class WorkBudget {
         count(priority, cpuNanos);
     }
 
-    void payForSlice(WorkPriority priority, long cpuNanos, long deadline) {
-        queue.admitSlice(priority, cpuNanos, deadline);
+    void payForSlice(long cpuNanos, long deadline) {
+        queue.admitSlice(cpuNanos, deadline);
         spentNanos.addAndGet(cpuNanos);
     }
 
@@ -147,6 +147,11 @@ public class WorkBudget {
     /** All that has been paid for or charged since the start. */
     public long spentNanos() {
         return spentNanos.get();
+    }
+
+    /** How long pieces that had begun have waited for the budget, and in rests, since the start. */
+    public long sleptNanos() {
+        return queue.sleptNanos();
     }
 
     public void countRequests(int count) {

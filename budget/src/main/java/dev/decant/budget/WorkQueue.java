@@ -1,5 +1,7 @@
 package dev.decant.budget;
 
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.decant.protocol.port.WorkPriority;
 import java.time.Duration;
 import java.util.Comparator;
@@ -23,20 +25,20 @@ final class WorkQueue {
     /** However dear one piece was, or however many went out of turn, the next waits no longer. */
     private static final long MOST_DEBT_NANOS = Duration.ofMillis(250).toNanos();
 
-    /** @param leavesBy only for a slice of a piece that has begun */
-    private record Waiter(WorkPriority priority, OptionalLong leavesBy, long arrival, Thread thread) {
-        /** A piece that has begun holds memory and a thread, so it goes before any new piece of a move but a small one. */
-        WorkPriority rank() {
-            return isSlice() && priority.compareTo(WorkPriority.SMALL) > 0 ? WorkPriority.SMALL : priority;
-        }
+    /** A shorter sleep would mostly be the time that waking takes. The debt stays, so a later slice sleeps for both. */
+    private static final long LEAST_SLEEP_NANOS = Duration.ofMillis(2).toNanos();
 
-        boolean isSlice() {
-            return leavesBy.isPresent();
+    private record Waiter(WorkPriority priority, long arrival, Thread thread) {
+        /** A piece that has begun holds memory and a thread, so its slices go before any new piece of a move but a small one. */
+        boolean outranksSlices() {
+            return priority.compareTo(WorkPriority.SMALL) <= 0;
         }
     }
 
-    private final NavigableSet<Waiter> waiting = new TreeSet<>(
-            Comparator.comparing(Waiter::rank).thenComparing(Waiter::isSlice).thenComparingLong(Waiter::arrival));
+    private final NavigableSet<Waiter> waiting =
+            new TreeSet<>(Comparator.comparing(Waiter::priority).thenComparingLong(Waiter::arrival));
+    private final AtomicInteger sleepingSlices = new AtomicInteger();
+    private final LongAdder sleptNanos = new LongAdder();
 
     private volatile double cores = Double.POSITIVE_INFINITY;
     private volatile boolean takesRests;
@@ -45,6 +47,10 @@ final class WorkQueue {
     private final AtomicBoolean hasDelayed = new AtomicBoolean();
     private long arrivals;
     private long nextTurn = System.nanoTime();
+
+    /** The same as if there were no slices, for the work that outranks them. */
+    private long nextTurnBeforeSlices = nextTurn;
+
     private volatile long heldUntil = nextTurn;
 
     void setCores(double allowed) {
@@ -77,17 +83,55 @@ final class WorkQueue {
     }
 
     int waiting() {
-        return waiters;
+        return waiters + sleepingSlices.get();
+    }
+
+    /** How long the slices of all pieces have waited for the cores, and in rests. */
+    long sleptNanos() {
+        return sleptNanos.sum();
     }
 
     /** Returns when it is this thread's turn, or at once if it is interrupted. */
     void admit(WorkPriority priority, long costNanos) {
-        await(enter(priority, OptionalLong.empty()), costNanos);
+        await(enter(priority), costNanos);
     }
 
-    /** The same within a piece, but it returns by the deadline. In a hold it returns at once, so that the piece soon ends. */
-    void admitSlice(WorkPriority priority, long costNanos, long deadline) {
-        await(enter(priority, OptionalLong.of(deadline)), costNanos);
+    /**
+     * The same within a piece, but it returns by the deadline. In a hold it returns at once, so that the piece soon ends.
+     *
+     * <p>A slice books its turn, and sleeps by itself. If each were woken by the one before, a node could do only one slice in the time
+     * that waking takes, which is milliseconds on a busy host. Journal 4401.
+     */
+    void admitSlice(long costNanos, long deadline) {
+        long began = System.nanoTime();
+        long booked = book(costNanos, began);
+        long turn = booked - began < LEAST_SLEEP_NANOS ? began : booked;
+        if (turn != began) {
+            hasDelayed.set(true);
+        }
+        sleepingSlices.incrementAndGet();
+        long now = began;
+        while (!isHeld() && !Thread.currentThread().isInterrupted()) {
+            long wait = Math.min(Math.max(turn - now, restNanos()), deadline - now);
+            if (wait <= 0) {
+                break;
+            }
+            LockSupport.parkNanos(wait);
+            now = System.nanoTime();
+        }
+        sleepingSlices.decrementAndGet();
+        sleptNanos.add(now - began);
+    }
+
+    /** Gives when the turn begins. */
+    private synchronized long book(long costNanos, long now) {
+        long turn = nextTurn;
+        nextTurn = turnAfter(turn, costNanos, now);
+        return turn;
+    }
+
+    private long turnAfter(long turn, long costNanos, long now) {
+        return now + Math.min(Math.max(-MOST_CREDIT_NANOS, turn - now) + (long) (costNanos / cores), MOST_DEBT_NANOS);
     }
 
     /** For work that is paced elsewhere. */
@@ -101,8 +145,8 @@ final class WorkQueue {
         }
     }
 
-    private synchronized Waiter enter(WorkPriority priority, OptionalLong leavesBy) {
-        Waiter waiter = new Waiter(priority, leavesBy, arrivals++, Thread.currentThread());
+    private synchronized Waiter enter(WorkPriority priority) {
+        Waiter waiter = new Waiter(priority, arrivals++, Thread.currentThread());
         waiting.add(waiter);
         waiters = waiting.size();
         head = waiting.first();
@@ -113,15 +157,12 @@ final class WorkQueue {
     private synchronized long tryLeave(Waiter waiter, long costNanos) {
         long now = System.nanoTime();
         long wait = waiter.thread().isInterrupted() ? 0 : waitOf(waiter, now);
-        if (waiter.isSlice()) {
-            wait = isHeld() ? 0 : Math.min(wait, waiter.leavesBy().getAsLong() - now);
-        }
         if (wait <= 0) {
             waiting.remove(waiter);
             waiters = waiting.size();
             head = waiting.isEmpty() ? null : waiting.first();
-            long owed = Math.max(-MOST_CREDIT_NANOS, nextTurn - now) + (long) (costNanos / cores);
-            nextTurn = now + Math.min(owed, MOST_DEBT_NANOS);
+            nextTurn = turnAfter(nextTurn, costNanos, now);
+            nextTurnBeforeSlices = turnAfter(nextTurnBeforeSlices, costNanos, now);
             wake(first(now));
         }
         return wait;
@@ -137,11 +178,12 @@ final class WorkQueue {
         if (!waiter.equals(first(now))) {
             return MOST_DEBT_NANOS;
         }
-        if (nextTurn - now > 0) {
+        long turn = waiter.outranksSlices() ? nextTurnBeforeSlices : nextTurn;
+        if (turn - now > 0) {
             hasDelayed.set(true);
         }
         long rest = waiter.priority().canWait() ? restNanos() : 0;
-        return Math.max(nextTurn - now, rest);
+        return Math.max(turn - now, rest);
     }
 
     private long restNanos() {
@@ -149,7 +191,7 @@ final class WorkQueue {
     }
 
     private boolean mayRun(Waiter waiter, long now) {
-        return now - heldUntil >= 0 || waiter.priority() == WorkPriority.HANDOVER || waiter.isSlice();
+        return now - heldUntil >= 0 || waiter.priority() == WorkPriority.HANDOVER;
     }
 
     private @Nullable Waiter first(long now) {

@@ -66,6 +66,9 @@ final class StorageGauges {
         FunctionCounter.builder("decant.storage.background.cpu.seconds", budget, it -> it.spentNanos() / 1e9)
                 .description("What background work has been charged")
                 .register(meters);
+        FunctionCounter.builder("decant.storage.background.slept.seconds", budget, it -> it.sleptNanos() / 1e9)
+                .description("How long pieces that had begun have waited for the budget")
+                .register(meters);
         FunctionCounter.builder("decant.storage.compacted.bytes", disks, it -> (double) it.compactedBytes())
                 .description("What compaction has read")
                 .register(meters);
