@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * code may serve a client.
  */
 public final class Slices {
-    /** A client's sync may still queue behind so much. */
-    public static final int DISK_BYTES = 128 << 10;
+    /** A client's sync may still queue behind so much. Each part costs a wait or two, which last milliseconds on a busy host. */
+    public static final int DISK_BYTES = 512 << 10;
 
     /**
      * Linux now and then picks a thread of the idle class before a request's, and only looks again at its next tick, up to 4 ms later.

@@ -26,6 +26,25 @@ class WorkQueueTest {
     }
 
     @Test
+    void norAreSlices() {
+        queue.setCores(0.5);
+        long began = System.nanoTime();
+        for (int i = 0; i <= 100; i++) {
+            queue.admitSlice(Duration.ofMillis(1).toNanos(), began + Duration.ofHours(1).toNanos());
+        }
+        assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofMillis(190));
+    }
+
+    @Test
+    void aHandoverDoesNotWaitForTheTurnsThatSlicesHaveBooked() {
+        queue.setCores(0.5);
+        queue.admitSlice(Duration.ofSeconds(1).toNanos(), System.nanoTime());
+        queue.admit(WorkPriority.HANDOVER, 0);
+
+        assertThat(queue.hasDelayedAny()).isFalse();
+    }
+
+    @Test
     void onlyAHandoverGoesOnDuringAHold() throws InterruptedException {
         queue.holdFor(Duration.ofHours(1));
         List<Thread> held = Stream.of(WorkPriority.values())

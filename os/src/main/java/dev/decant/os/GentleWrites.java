@@ -14,7 +14,8 @@ import java.nio.file.StandardOpenOption;
  */
 public final class GentleWrites implements AutoCloseable {
     private static final int READ_ONLY = 0;
-    private static final int WRITE_AND_WAIT = 1 | 2 | 4;
+    private static final int BEGIN_WRITING = 2;
+    private static final int WAIT = 1;
     private static final int NOT_NEEDED = 4;
 
     static {
@@ -24,19 +25,24 @@ public final class GentleWrites implements AutoCloseable {
     private final FileChannel out;
     private final int descriptor;
     private long written;
+    private long lastBegan;
 
     public GentleWrites(Path file) throws IOException {
         out = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
         descriptor = open(file.toString(), READ_ONLY);
     }
 
-    /** Returns once the disk has taken it. */
+    /** Waits until the disk has taken the part before, and only begins to write this one. The caller can get the next meanwhile. */
     public void add(ByteBuffer part) throws IOException {
         int bytes = part.remaining();
         while (part.hasRemaining()) {
             out.write(part);
         }
-        sync_file_range(descriptor, written, bytes, WRITE_AND_WAIT);
+        if (written > 0) {
+            sync_file_range(descriptor, lastBegan, written - lastBegan, WAIT);
+        }
+        sync_file_range(descriptor, written, bytes, BEGIN_WRITING);
+        lastBegan = written;
         written += bytes;
     }
 

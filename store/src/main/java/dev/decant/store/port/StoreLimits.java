@@ -76,9 +76,9 @@ public interface StoreLimits {
         return Duration.ofMillis(50);
     }
 
-    /** How long one receiver may have a piece to itself, before the next gets it too. */
+    /** How long one receiver may have a piece to itself, before the next gets it too. That is a few times as long as an ingest. */
     default Duration receiversTurn() {
-        return Duration.ofMillis(100);
+        return Duration.ofMillis(25);
     }
 
     /** The rows that one digest of a fill's verification stands for. */
