@@ -30,7 +30,8 @@ class WorkQueueTest {
         queue.setCores(0.5);
         long began = System.nanoTime();
         for (int i = 0; i <= 100; i++) {
-            queue.admitSlice(Duration.ofMillis(1).toNanos(), began + Duration.ofHours(1).toNanos());
+            queue.admitSlice(
+                    Duration.ofMillis(1).toNanos(), began + Duration.ofHours(1).toNanos());
         }
         assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofMillis(190));
     }

@@ -49,6 +49,22 @@ class PacerTest {
     }
 
     @Test
+    void aChunkThatKeepsAnEarlierPlacePassesThoseThatCameSince() {
+        Pacer pacer = pacer(0, Pacer.UNLIMITED);
+        long earlier = ports.loop().nanos() - 1;
+        chunks(pacer, 1_000, false, MB, MB);
+
+        assertThat(secondsFor(pacer.run(
+                        Pacer.Lane.COPY,
+                        earlier,
+                        Precedence.Rank.NONE,
+                        Set.of(),
+                        MB,
+                        priority -> CompletableFuture.completedFuture(new Chunk(1, 1, MB)))))
+                .isLessThan(0.2);
+    }
+
+    @Test
     void aSmallerTableWaitsOnlyForWhatALargerOneHasOnOffer() {
         Pacer pacer = pacer(0, 10 * MB);
         CompletableFuture<?> larger = table(pacer, 200, 10 * MB);

@@ -1,8 +1,8 @@
 package dev.decant.storage;
 
+import dev.decant.budget.WorkBudget;
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.FillStage;
-import dev.decant.budget.WorkBudget;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.storage.disk.CompactionBudget;
 import dev.decant.storage.disk.DiskActivity;

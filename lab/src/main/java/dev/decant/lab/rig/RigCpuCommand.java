@@ -34,7 +34,9 @@ final class RigCpuCommand implements Callable<Integer> {
     @Option(names = "--pids", description = "For --use: a folder with a file NAME.pid for each process to watch.")
     private Path pids = Path.of(".");
 
-    @Option(names = "--metrics", description = "For --use: the URL of the metrics of this machine's storage node or mover.")
+    @Option(
+            names = "--metrics",
+            description = "For --use: the URL of the metrics of this machine's storage node or mover.")
     private @Nullable URI metrics;
 
     @Override

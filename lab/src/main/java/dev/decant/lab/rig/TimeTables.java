@@ -1,10 +1,10 @@
 package dev.decant.lab.rig;
 
-import java.util.Locale;
 import dev.decant.protocol.port.FillStage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
@@ -127,8 +127,17 @@ final class TimeTables {
 
     /** A stage's seconds, over those of the batch, are the mean number of pieces that were in it. Held time counts in a piece's own. */
     private void stages() {
-        List<NodeTime> all = machines.stream().map(use -> NodeTime.until(use, batch, batch.promoted())).toList();
-        head("a piece's stage", "times passed", "ms each", "pieces in it, median machine", "the most", "which was", "its ms each");
+        List<NodeTime> all = machines.stream()
+                .map(use -> NodeTime.until(use, batch, batch.promoted()))
+                .toList();
+        head(
+                "a piece's stage",
+                "times passed",
+                "ms each",
+                "pieces in it, median machine",
+                "the most",
+                "which was",
+                "its ms each");
         for (FillStage stage : FillStage.values()) {
             String name = stage.name().toLowerCase(Locale.ROOT).replace('_', '-');
             ToDoubleFunction<NodeTime> seconds = it -> it.total(UseProbe.FILL + "seconds_total." + name);

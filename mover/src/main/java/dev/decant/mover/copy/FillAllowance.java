@@ -36,6 +36,11 @@ public final class FillAllowance {
         isOverdue = false;
     }
 
+    /** The table's, about. */
+    long size() {
+        return size;
+    }
+
     boolean isOverdue() {
         return isOverdue;
     }

@@ -2,21 +2,24 @@ package dev.decant.mover.pacing;
 
 import dev.decant.protocol.port.ProtocolLoop;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
-/** Lets chunks begin in the order in which they came, as far as their {@link Places} have room for them. */
+/** Lets chunks begin in the order in which they have queued, as far as their {@link Places} have room for them. */
 final class ChunkLane {
-    private record Waiter(Set<Long> groups, CompletableFuture<Void> turn) {}
+    private record Waiter(long since, long arrival, Set<Long> groups, CompletableFuture<Void> turn) {}
 
-    private final Set<Waiter> waiting = new LinkedHashSet<>();
+    private final Set<Waiter> waiting =
+            new TreeSet<>(Comparator.comparingLong(Waiter::since).thenComparingLong(Waiter::arrival));
     private final Places<Waiter> places;
     private final Duration patience;
+    private long arrivals;
     private boolean isOpening;
 
     ChunkLane(ProtocolLoop loop, IntSupplier width, Duration patience, BooleanSupplier isHeld) {
@@ -24,8 +27,8 @@ final class ChunkLane {
         this.patience = patience;
     }
 
-    CompletableFuture<Chunk> pass(Set<Long> groups, Supplier<CompletableFuture<Chunk>> chunk) {
-        Waiter waiter = new Waiter(groups, new CompletableFuture<>());
+    CompletableFuture<Chunk> pass(long since, Set<Long> groups, Supplier<CompletableFuture<Chunk>> chunk) {
+        Waiter waiter = new Waiter(since, arrivals++, groups, new CompletableFuture<>());
         CompletableFuture<Chunk> done = waiter.turn
                 .thenCompose(begun -> chunk.get())
                 .whenComplete((result, failure) -> {

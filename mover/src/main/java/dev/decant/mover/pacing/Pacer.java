@@ -103,11 +103,24 @@ public final class Pacer {
             Set<Long> groups,
             long expectedBytes,
             Function<WorkPriority, CompletableFuture<Chunk>> chunk) {
+        return run(lane, ports.loop().nanos(), rank, groups, expectedBytes, chunk);
+    }
+
+    /** @param since by the loop's clock. The chunk takes the place in its lane's queue of one that came then */
+    public CompletableFuture<Chunk> run(
+            Lane lane,
+            long since,
+            Precedence.Rank rank,
+            Set<Long> groups,
+            long expectedBytes,
+            Function<WorkPriority, CompletableFuture<Chunk>> chunk) {
         ChunkLane places = byKey.computeIfAbsent(new LaneKey(lane, rank.priority()), this::newLane);
         if (lane == Lane.OVERDUE) {
-            return places.pass(groups, () -> awaitRelease().thenCompose(released -> chunk.apply(WorkPriority.OVERDUE)));
+            return places.pass(
+                    since, groups, () -> awaitRelease().thenCompose(released -> chunk.apply(WorkPriority.OVERDUE)));
         }
         return places.pass(
+                since,
                 groups,
                 () -> awaitTurn(expectedBytes, rank.priority()).thenCompose(turn -> {
                     reckon(1, expectedBytes);

@@ -1,9 +1,9 @@
 package dev.decant.storage.disk;
 
-import dev.decant.protocol.port.StageClock;
-import dev.decant.protocol.port.FillStage;
 import dev.decant.budget.Slices;
 import dev.decant.os.PageCache;
+import dev.decant.protocol.port.FillStage;
+import dev.decant.protocol.port.StageClock;
 import dev.decant.store.port.Image;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,8 +1,8 @@
 package dev.decant.storage.disk;
 
-import dev.decant.protocol.port.StageClock;
 import dev.decant.budget.Slices;
 import dev.decant.os.MemoryFile;
+import dev.decant.protocol.port.StageClock;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.FileImages;
@@ -102,7 +102,8 @@ record RocksImages(Database database, Staging staging) implements FileImages {
         return refusing(() -> {
             try (MemoryFile file = new MemoryFile();
                     FileChannel out = FileChannel.open(file.path(), StandardOpenOption.WRITE)) {
-                ImageParts.forEach(image, new StageClock(DiskActivity.UNHEARD::begin), part -> refusing(() -> out.write(part)));
+                ImageParts.forEach(
+                        image, new StageClock(DiskActivity.UNHEARD::begin), part -> refusing(() -> out.write(part)));
                 return read(file.path(), RocksImages::all);
             }
         });

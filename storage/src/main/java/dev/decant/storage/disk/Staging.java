@@ -1,10 +1,10 @@
 package dev.decant.storage.disk;
 
-import dev.decant.protocol.port.StageClock;
-import dev.decant.protocol.port.FillStage;
 import dev.decant.budget.Slices;
 import dev.decant.os.GentleWrites;
 import dev.decant.os.PageCache;
+import dev.decant.protocol.port.FillStage;
+import dev.decant.protocol.port.StageClock;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.Disk.Column;

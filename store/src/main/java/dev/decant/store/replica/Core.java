@@ -1,10 +1,10 @@
 package dev.decant.store.replica;
 
-import dev.decant.protocol.port.StageClock;
-import dev.decant.protocol.port.FillStage;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.FillStage;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.StageClock;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;

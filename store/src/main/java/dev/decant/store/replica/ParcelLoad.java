@@ -1,8 +1,8 @@
 package dev.decant.store.replica;
 
-import dev.decant.protocol.port.StageClock;
-import dev.decant.protocol.port.FillStage;
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.FillStage;
+import dev.decant.protocol.port.StageClock;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Key;
@@ -112,7 +112,11 @@ final class ParcelLoad {
 
     private CompletableFuture<Optional<DiskSnapshot>> stageAndIngest() {
         clock.enter(FillStage.AWAITING_FETCH);
-        return workers.at(pace, clock.entering(FillStage.STAGING, () -> parcel.stage(shard, core.disk().images())))
+        return workers.at(
+                        pace,
+                        clock.entering(
+                                FillStage.STAGING,
+                                () -> parcel.stage(shard, core.disk().images())))
                 .whenComplete((files, failure) -> clock.enter(FillStage.AWAITING_INGEST))
                 .thenCompose(files -> core.queue()
                         .betweenSyncs(clock.entering(FillStage.INGESTING, () -> ingest(files)))

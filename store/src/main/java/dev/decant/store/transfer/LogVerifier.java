@@ -1,8 +1,8 @@
 package dev.decant.store.transfer;
 
-import dev.decant.protocol.port.StageClock;
-import dev.decant.protocol.port.FillStage;
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.FillStage;
+import dev.decant.protocol.port.StageClock;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;

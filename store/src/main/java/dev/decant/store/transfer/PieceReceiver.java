@@ -1,9 +1,9 @@
 package dev.decant.store.transfer;
 
-import dev.decant.protocol.port.FillStage;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.FillStage;
 import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.Unavailable.Reason;
@@ -273,7 +273,9 @@ final class PieceReceiver {
 
     private CompletableFuture<Outcome> verifyByDigests(Verify verify, Verified soFar, BooleanSupplier wanted) {
         Shard shard = verify.shard();
-        return bench.pieceIn(FillStage.DIGESTING).during(() -> bench.read(paceOf(verify), snapshot -> Pages.differing(snapshot, shard, verify.span(), verify.leaves())))
+        return bench.pieceIn(FillStage.DIGESTING)
+                .during(() -> bench.read(
+                        paceOf(verify), snapshot -> Pages.differing(snapshot, shard, verify.span(), verify.leaves())))
                 .thenCompose(differing -> {
                     if (!Safeguard.VERIFY_FILL.holds()) {
                         return count(verify, soFar);
@@ -307,7 +309,9 @@ final class PieceReceiver {
         ScanAllowance allowance = new ScanAllowance(Math.max(bench.limits().pageBytes(), verify.bytes()));
         return Async.repeatWhile(() -> !suspects.within(rest[0]).isEmpty(), () -> {
             Errands.requireWanted(wanted);
-            return bench.pieceIn(FillStage.MENDING).during(() -> mendStart(verify, rest[0], suspects, allowance)).thenAccept(end -> rest[0] = rest[0].beyond(end));
+            return bench.pieceIn(FillStage.MENDING)
+                    .during(() -> mendStart(verify, rest[0], suspects, allowance))
+                    .thenAccept(end -> rest[0] = rest[0].beyond(end));
         });
     }
 

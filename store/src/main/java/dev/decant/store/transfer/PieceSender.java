@@ -1,8 +1,8 @@
 package dev.decant.store.transfer;
 
-import dev.decant.protocol.port.StageClock;
-import dev.decant.protocol.port.FillStage;
 import dev.decant.protocol.level.FormatLevel;
+import dev.decant.protocol.port.FillStage;
+import dev.decant.protocol.port.StageClock;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
@@ -59,7 +59,10 @@ final class PieceSender {
     }
 
     CompletableFuture<Outcome> send(Send send, BooleanSupplier wanted) {
-        return (send.forQuorum() ? bench.pieceIn(FillStage.COVERING_QUORUM).during(() -> bench.coverQuorum(send.from(), send.pace(), wanted)) : Async.done())
+        return (send.forQuorum()
+                        ? bench.pieceIn(FillStage.COVERING_QUORUM)
+                                .during(() -> bench.coverQuorum(send.from(), send.pace(), wanted))
+                        : Async.done())
                 .thenCompose(covered -> send.start().isPresent()
                         ? CompletableFuture.completedFuture(new ScanAllowance(send.bytes()))
                         : bench.allowanceFor(send.from(), send.pace()))

@@ -1,9 +1,9 @@
 package dev.decant.store.transfer;
 
-import dev.decant.protocol.port.StageClock;
-import dev.decant.protocol.port.FillStage;
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.FillStage;
 import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.port.StageClock;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.KeySpan;

@@ -1,10 +1,10 @@
 package dev.decant.wire.process;
 
-import dev.decant.protocol.port.FillStage;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.EventListener;
+import dev.decant.protocol.port.FillStage;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.EnumMap;
