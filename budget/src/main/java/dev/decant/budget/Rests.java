@@ -6,7 +6,7 @@ import java.util.SplittableRandom;
  * The short spells in which all background work rests, so that servers can compare requests' times with and without it. They follow
  * from the wall clock alone. Clocks that differ by more than a few hundredths of a second blur the comparison, and do no other harm.
  */
-final class Rests {
+public final class Rests {
     static final long ROUND_MILLIS = 1000;
     static final long REST_MILLIS = 140;
     static final double PART_OF_THE_TIME = (double) REST_MILLIS / ROUND_MILLIS;
@@ -34,7 +34,7 @@ final class Rests {
     }
 
     /** Zero outside a rest. Each round's rest begins at another moment, or routine work that runs in step would always fall on one side. */
-    static long millisLeftAt(long wallMillis) {
+    public static long millisLeftAt(long wallMillis) {
         long begins =
                 new SplittableRandom(Math.floorDiv(wallMillis, ROUND_MILLIS)).nextLong(ROUND_MILLIS - REST_MILLIS);
         long into = Math.floorMod(wallMillis, ROUND_MILLIS) - begins;

@@ -66,6 +66,7 @@ public class WorkBudget {
     private CpuTicks ticks = CpuTicks.now();
     private long sampledAt = System.nanoTime();
     private volatile long fillsUntil = sampledAt;
+    private long stepsUntil = sampledAt;
     private long sampledNanos;
     private long chargedNanos;
     private volatile boolean hasClients;
@@ -173,6 +174,9 @@ public class WorkBudget {
             }
             queue.holdFor(hold);
         }
+        if (told.stepsMillis() > 0) {
+            stepsUntil = System.nanoTime() + Duration.ofMillis(told.stepsMillis()).toNanos();
+        }
         policy = policy.updatedBy(told);
         return new NodeLoad(node, percent(requests), percent(share()), queue.waiting());
     }
@@ -196,8 +200,10 @@ public class WorkBudget {
         double taken = Math.min(most, now.busyShareSince(ticks) - spent);
         requests += WEIGHT_OF_A_SAMPLE * (Math.min(1, taken) - requests);
         ticks = now;
-        boolean hadWork = spentSince > LITTLE_NANOS && !queue.isHeld();
-        boolean wantsMore = queue.hasDelayedAny();
+        // Small moves wait in their mover, which starts them by this budget.
+        boolean hasSteps = stepsUntil - sampledAt > 0;
+        boolean hadWork = (spentSince > LITTLE_NANOS || hasSteps) && !queue.isHeld();
+        boolean wantsMore = queue.hasDelayedAny() || hasSteps;
         advice.endSample();
         hasClients = counted >= LEAST_REQUESTS;
         boolean isSteering = hasClients && hadWork && policy.sharePercent() == 0;

@@ -1,5 +1,6 @@
 package dev.decant.server;
 
+import dev.decant.budget.Rests;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -129,7 +130,12 @@ public record Config(
     }
 
     Limits limits() {
-        record Configured(Duration replaceAfter) implements Limits {}
+        record Configured(Duration replaceAfter) implements Limits {
+            @Override
+            public Duration restLeftAt(long wallMicros) {
+                return Duration.ofMillis(Rests.millisLeftAt(wallMicros / 1000));
+            }
+        }
         return new Configured(replaceAfter);
     }
 

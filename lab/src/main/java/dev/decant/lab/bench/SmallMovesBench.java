@@ -1,5 +1,6 @@
 package dev.decant.lab.bench;
 
+import dev.decant.client.Background;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.rig.LocalRun;
@@ -37,6 +38,9 @@ final class SmallMovesBench implements Callable<Integer> {
     @Option(names = "--batches", description = "Those that count, after one to warm up. Default: ${DEFAULT-VALUE}.")
     private int batches = 3;
 
+    @Option(names = "--catalog-ring", description = "Give the catalog a ring of its own.")
+    private boolean catalogRing;
+
     private final Report report = new Report();
 
     /** The costs are those of the last batch, from its order to its last purge, less what the traffic alone would take. */
@@ -57,7 +61,7 @@ final class SmallMovesBench implements Callable<Integer> {
         List<Table> all = new ArrayList<>(Workload.still(BUSY_TABLES, BUSY_DOCS));
         all.addAll(moving);
         IntStream.range(0, tables).forEach(n -> all.add(new Table("empty-" + n, "hot", 1, 0)));
-        try (Testbed bed = new Testbed(setup, setup.shape().frugal(false), all, report)) {
+        try (Testbed bed = new Testbed(setup, setup.shape().catalogRing(catalogRing).frugal(false), all, report)) {
             report.timed("creating %,d tables".formatted(all.size()), bed.load()::createTables);
             Preload.run(bed.cluster(), bed.load());
             bed.quiesce();
@@ -72,10 +76,14 @@ final class SmallMovesBench implements Callable<Integer> {
 
     private Figures measure(Testbed bed, List<Table> moving) {
         ClusterMetrics nodes = new ClusterMetrics(bed.cluster(), ClusterProcess.Role.STORAGE);
+        // At full speed, as the compilers need a certain number of moves and not of seconds.
+        bed.operator().background().set(new Background.Wanted(null, null, 100L, null)).execute();
         try (LocalRun warmUp = bed.countInTurns(bed.traffic(), true)) {
             report.result(
                     "warming up: %.1f s", warmUp.apply(plan(moving, 0), false).promotedSeconds());
         }
+        bed.operator().background().set(new Background.Wanted(null, null, null, null)).execute();
+        bed.quiesce();
         StallReport stalls = new StallReport(bed.cluster());
         long callsBefore = nodes.sum(CALLS);
         MeasuredPeriod quiet = bed.quietWindow();

@@ -1,5 +1,7 @@
 package dev.decant.mover.catalog;
 
+import java.util.function.UnaryOperator;
+import java.util.function.BooleanSupplier;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -17,10 +19,22 @@ public final class BatchingDelay {
     private static final int CHORES_A_PERIOD = 16;
 
     private final Supplier<Duration> longest;
+    private BooleanSupplier isAlwaysMany = () -> false;
+    private UnaryOperator<Duration> pastRest = UnaryOperator.identity();
     private int size;
 
     public BatchingDelay(Supplier<Duration> longest) {
         this.longest = longest;
+    }
+
+    /**
+     * For a mover whose pace is steered.
+     *
+     * @param pastRest lengthens a wait that would end while background work rests
+     */
+    public void steerBy(BooleanSupplier isAlwaysMany, UnaryOperator<Duration> pastRest) {
+        this.isAlwaysMany = isAlwaysMany;
+        this.pastRest = pastRest;
     }
 
     public void enter() {
@@ -38,7 +52,7 @@ public final class BatchingDelay {
 
     /** About how much longer all that gathering makes one step of a move. */
     public Duration step() {
-        return gather().multipliedBy(BATCHES_A_STEP);
+        return usual().multipliedBy(BATCHES_A_STEP);
     }
 
     /** The period of a chore that each table has. It grows with their number, so that all of them together do it no more often. */
@@ -48,16 +62,27 @@ public final class BatchingDelay {
 
     /** See {@link Cohorts}. */
     public Duration betweenCohorts() {
-        return gather().multipliedBy(BATCHES_A_COHORT);
+        return usual().multipliedBy(BATCHES_A_COHORT);
     }
 
     /** The same as {@link #gather} for calls to the tables' nodes, of which a step makes several in a row. */
     public Duration gatherForNodes() {
-        return gather().dividedBy(NODE_CALLS_A_BATCH);
+        return unlessNone(usual().dividedBy(NODE_CALLS_A_BATCH));
     }
 
     /** How long to gather: not at all among few, and longest among many. */
     public Duration gather() {
-        return Duration.ofNanos(longest.get().toNanos() * Math.max(0, Math.min(size, MANY) - FEW) / (MANY - FEW));
+        return unlessNone(usual());
+    }
+
+    /** A lone move never rests, as somebody is likely to wait for it. */
+    private Duration unlessNone(Duration wait) {
+        return wait.isZero() ? wait : pastRest.apply(wait);
+    }
+
+    /** The same without any rest. */
+    public Duration usual() {
+        int tables = isAlwaysMany.getAsBoolean() ? MANY : Math.min(size, MANY);
+        return Duration.ofNanos(longest.get().toNanos() * Math.max(0, tables - FEW) / (MANY - FEW));
     }
 }

@@ -27,6 +27,10 @@ public final class BackgroundControl {
     private static final String LIMITS_KEY = "limits";
     private static final String BATCHES_KEY = "batches";
     private static final String HOLD_KEY = "hold/";
+    /** About as long as the steps of the last move that waited take. */
+    private static final Duration STARTS_LINGER = Duration.ofSeconds(5);
+
+    private static final int NODES_TOLD_A_SECOND = 100;
 
     /**
      * The times are by this process's monotonic clock.
@@ -52,6 +56,8 @@ public final class BackgroundControl {
     private BackgroundLimits current = BackgroundLimits.NONE;
     private long limitsStamp;
     private int lowBudget;
+    private double meanRequests;
+    private long startsWaitUntil;
     private MetadataRow batches = new MetadataRow(BATCHES_KEY, 0, encode(List.of()));
     private Optional<Long> lastReadAt = Optional.empty();
     private List<NodeLoad> nodes = List.of();
@@ -62,7 +68,8 @@ public final class BackgroundControl {
         this.ports = ports;
         this.limits = limits;
         this.ownHoldKey = HOLD_KEY + site;
-        this.telling = new PeriodicTask(ports, limits::nodePoll, this::tellNodes);
+        this.telling = new PeriodicTask(ports, this::betweenTellings, this::tellNodes);
+        this.startsWaitUntil = ports.loop().nanos();
     }
 
     /** For a mover. It tells the nodes again and again, as one that restarts has forgotten. */
@@ -81,6 +88,30 @@ public final class BackgroundControl {
     /** The budget that three in four of them have at least, in percent. */
     int lowBudget() {
         return lowBudget;
+    }
+
+    /** What clients take of their cores, in percent. */
+    double meanRequests() {
+        return meanRequests;
+    }
+
+    /** A small move has to wait for the pace that the nodes' budgets set. */
+    void noteWaitingStart() {
+        boolean isNews = !doStartsWait();
+        startsWaitUntil = ports.loop().nanos() + STARTS_LINGER.toNanos();
+        if (isNews) {
+            telling.hurry();
+        }
+    }
+
+    boolean doStartsWait() {
+        return startsWaitUntil - ports.loop().nanos() > 0;
+    }
+
+    /** Servers steer the budgets anew each second, and would overshoot if the starts followed only much later. */
+    private Duration betweenTellings() {
+        Duration soonest = Duration.ofSeconds(1 + nodes.size() / NODES_TOLD_A_SECOND);
+        return doStartsWait() && soonest.compareTo(limits.nodePoll()) < 0 ? soonest : limits.nodePoll();
     }
 
     /** As last read. */
@@ -249,9 +280,11 @@ public final class BackgroundControl {
         int share = current.nodeSharePercent().orElse(0L).intValue();
         return ports.capacity()
                 .follow(new BackgroundPolicy(
-                        limitsStamp, share, ownHold().stamp(), heldFor().toMillis()))
+                        limitsStamp, share, ownHold().stamp(), heldFor().toMillis(),
+ doStartsWait() ? 2 * betweenTellings().toMillis() : 0))
                 .thenAccept(loads -> {
                     nodes = loads;
+ meanRequests = loads.stream().mapToInt(NodeLoad::requests).average().orElse(0);
                     lowBudget = loads.stream()
                             .mapToInt(NodeLoad::budget)
                             .sorted()

@@ -1,7 +1,7 @@
 package dev.decant.mover.pacing;
 
 import dev.decant.mover.config.Limits;
-import dev.decant.protocol.port.NodeLoad;
+import dev.decant.store.format.Group;
 import java.time.Duration;
 import java.util.function.IntSupplier;
 
@@ -13,6 +13,8 @@ public record SitePace(Limits limits, BackgroundControl control, IntSupplier mov
     /** Every server hears of every move, so with this many a move costs the catalog twice as much. */
     private static final double SERVERS_THAT_DOUBLE = 200;
 
+    /** In each second, among three nodes. The least budget then gives 2.5 a second, and the greatest 50. */
+    private static final double STARTS_FOR_A_PERCENT = 0.5;
     /** All that began during a hold would go on at once after it. */
     private static final int SLOWER_WHILE_HELD = 8;
 
@@ -32,18 +34,42 @@ public record SitePace(Limits limits, BackgroundControl control, IntSupplier mov
         return limits.largeMovesAtOnce() * Math.min(MOST_TIMES_THE_LARGE_MOVES, lanes() / limits.lanes());
     }
 
-    /** The time between two small moves that this mover begins. No node's budget covers their steps. */
+    /**
+     * The time between two small moves that this mover begins. Their steps run on the nodes' loops, where no budget can hold them back.
+     * So they begin at a rate that follows the budgets, which servers steer by what clients feel. Journal 4441.
+     */
     public Duration betweenStarts() {
-        BackgroundLimits set = control.limits();
-        if (set.minBytesPerSecond().isPresent() || set.nodeSharePercent().orElse(0L) >= 100) {
-            return Duration.ZERO;
-        }
-        double requests =
-                control.nodes().stream().mapToInt(NodeLoad::requests).average().orElse(0);
-        return Duration.ofNanos((long) (limits.betweenMoves().toNanos()
-                * Math.min(1, requests / BUSY_PERCENT)
+        double byCatalog = (double) limits.betweenMoves().toNanos() * (1 + servers.getAsInt() / SERVERS_THAT_DOUBLE);
+        // Moves spread over a larger site's nodes, but all of them meet at the three of the catalog.
+        double byBudgets = 1e9
+                / (STARTS_FOR_A_PERCENT
+                        * Math.max(1, control.lowBudget())
+                        * Math.sqrt(Math.max(1.0, (double) control.nodes().size() / Group.FULL_SEATS)));
+        return Duration.ofNanos((long) (Math.max(byCatalog, byBudgets)
+                * busyness()
                 * movers.getAsInt()
-                * (1 + servers.getAsInt() / SERVERS_THAT_DOUBLE)
                 * (control.isAnySiteHeld() ? SLOWER_WHILE_HELD : 1)));
+    }
+
+    public void noteWaitingStart() {
+        control.noteWaitingStart();
+    }
+
+    /** Whether moves' steps are to rest when all other background work does, or servers would not see what they cost. */
+    public boolean isSteered() {
+        return busyness() > 0;
+    }
+
+    /** Whether starts wait for the budgets. The few moves that are then under way should still share their calls and syncs. */
+    public boolean isHoldingBack() {
+        return control.doStartsWait();
+    }
+
+    /** From 0, without clients or when an operator has put moves first, to 1. */
+    private double busyness() {
+        BackgroundLimits set = control.limits();
+        return set.minBytesPerSecond().isPresent() || set.nodeSharePercent().orElse(0L) >= 100
+                ? 0
+                : Math.min(1, control.meanRequests() / BUSY_PERCENT);
     }
 }

@@ -189,7 +189,11 @@ final class AdmissionQueue {
     }
 
     private boolean mayStartIn(Lane lane) {
-        return lane.isLarge || starts.tryStart();
+        boolean may = lane.isLarge || starts.tryStart();
+        if (!may) {
+            pace.noteWaitingStart();
+        }
+        return may;
     }
 
     /** The lanes take turns to be the first. */

@@ -43,7 +43,7 @@ import java.util.stream.Stream;
  */
 final class BatchDriver {
     private static final int WATCHED_CLOSELY = 32;
-    private static final int LEAST_QUEUE = 64;
+    private static final int LEAST_QUEUE = 32;
     private static final int LOOKS_A_ROUND = 80;
     private static final int MOST_TURNS = 3;
     /** A small move that has been queued for this long may be waiting for a slow node, which the next ones need not. */
@@ -80,8 +80,8 @@ final class BatchDriver {
     private long reports;
     private long rounds;
 
-    /** How many small moves the last round ordered. */
-    private int lastOrdered = Integer.MAX_VALUE / 2;
+    /** How many small moves the last round left queued. The first round goes by a guess of the movers' pace. */
+    private long lastQueued = LEAST_QUEUE;
 
     private long expiry;
     private long expiryNotedAt;
@@ -183,9 +183,10 @@ final class BatchDriver {
         }
 
         // Every round looks at each queued move, so the queue is only as long as the movers' pace needs.
-        int queue = Math.min(limits.batchQueue(), LEAST_QUEUE + 2 * lastOrdered);
+        long queued = queued(false);
+        int queue = (int) Math.min(limits.batchQueue(), LEAST_QUEUE + 3 * Math.max(0, lastQueued - queued));
         List<BatchItem> next = new ArrayList<>(next(false, limits.batchWindow(), queue));
-        lastOrdered = next.size();
+        lastQueued = queued + next.size();
         next.addAll(next(true, limits.batchWindowOfLarge(), limits.batchQueueOfLarge()));
         return stillWanted(next).thenCompose(wanted -> wanted.isEmpty() ? Async.done() : order(wanted, desired));
     }
@@ -223,17 +224,21 @@ final class BatchDriver {
 
     private List<BatchItem> next(boolean large, int window, int queue) {
         (large ? ofLarge : ofSmall).passOverIfStill();
-        List<BatchItem> moving = in(Stage.MOVING).stream()
-                .filter(item -> isLarge(item) == large && !isPassedOver(item))
-                .toList();
-        long queued = moving.stream().filter(this::isQueued).count();
         return move(
                 in(Stage.WAITING).stream()
                         .filter(item -> isLarge(item) == large)
                         .sorted(comparingInt(item -> -item.move().priority()))
-                        .limit(Math.max(0, Math.min(window - moving.size(), queue - queued)))
+                        .limit(Math.max(0, Math.min(window - takingRoom(large).count(), queue - queued(large))))
                         .toList(),
                 Stage.MOVING);
+    }
+
+    private Stream<BatchItem> takingRoom(boolean large) {
+        return in(Stage.MOVING).stream().filter(item -> isLarge(item) == large && !isPassedOver(item));
+    }
+
+    private long queued(boolean large) {
+        return takingRoom(large).filter(this::isQueued).count();
     }
 
     /** Their notes are read too, for what holds the batch up. */
