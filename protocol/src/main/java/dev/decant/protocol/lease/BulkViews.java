@@ -1,5 +1,8 @@
 package dev.decant.protocol.lease;
 
+import java.util.function.Supplier;
+import java.util.List;
+import java.util.LinkedHashMap;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.CompactView;
@@ -30,6 +33,9 @@ final class BulkViews {
     /** A load of one table costs the catalog more than so many views of a pass do. */
     private static final int VIEWS_FOR_A_MISS = 16;
 
+    /** The loads of a whole site would keep the catalog from the very passes that end them. */
+    private static final int LOADS_BESIDE_A_PASS = 2;
+
     private static final class Pass {
         /** The tables that were announced or loaded since it began, of which it may bring an older view. */
         final Set<String> overtaken = new HashSet<>();
@@ -42,7 +48,11 @@ final class BulkViews {
     private final Predicate<String> isCached;
     private final BooleanSupplier isAllowed;
     private final Map<String, byte[]> unused = new HashMap<>();
+    /** The loads that wait for the pass or for their turn, whichever comes first. The oldest is the first. */
+    private final Map<String, CompletableFuture<Optional<byte[]>>> waiting = new LinkedHashMap<>();
+
     private @Nullable Pass pass;
+    private int loading;
     private int missesUntilPass;
 
     BulkViews(Ports ports, ProtocolLimits limits, Predicate<String> isCached, BooleanSupplier isAllowed) {
@@ -53,30 +63,63 @@ final class BulkViews {
         this.missesUntilPass = limits.missesWhenCold();
     }
 
-    /** From now on the caller answers for the table, and no pass that has begun gives a view of it. */
-    Optional<TableView> take(String table) {
-        Optional<TableView> view = Optional.ofNullable(unused.get(table)).map(CompactView::decode);
-        drop(table);
-        return view;
+    /** Gives the table's view from a pass, or else from that load. The caller answers for the table from now on. */
+    CompletableFuture<TableView> take(String table, Supplier<CompletableFuture<TableView>> load) {
+        byte[] known = unused.remove(table);
+        if (known != null) {
+            drop(table);
+            return Async.call(() -> CompletableFuture.completedFuture(CompactView.decode(known)));
+        }
+        CompletableFuture<Optional<byte[]>> turn = new CompletableFuture<>();
+        if (pass == null || loading < LOADS_BESIDE_A_PASS || pass.overtaken.contains(table) || waiting.containsKey(table)) {
+            drop(table);
+            turn.complete(Optional.empty());
+        } else {
+            waiting.put(table, turn);
+        }
+        return turn.thenCompose(brought -> brought.isPresent()
+                ? CompletableFuture.completedFuture(CompactView.decode(brought.get()))
+                : loadAlone(load));
     }
 
+    private CompletableFuture<TableView> loadAlone(Supplier<CompletableFuture<TableView>> load) {
+        loading++;
+        return Async.call(load).whenComplete((view, failure) -> {
+            loading--;
+            if (loading < LOADS_BESIDE_A_PASS) {
+                waiting.keySet().stream().findFirst().ifPresent(this::drop);
+            }
+        });
+    }
+
+    /** No pass that has begun gives a view of that table any more. */
     void drop(String table) {
         unused.remove(table);
         if (pass != null && Safeguard.STALE_BULK_LOAD.holds()) {
             pass.overtaken.add(table);
             if (pass.overtaken.size() > limits.cachedTables()) {
-                pass = null;
+                abandon();
             }
+        }
+        release(table, Optional.empty());
+    }
+
+    private void release(String table, Optional<byte[]> view) {
+        CompletableFuture<Optional<byte[]>> turn = waiting.remove(table);
+        if (turn != null) {
+            turn.complete(view);
         }
     }
 
-    /** Gives whether it had anything. */
-    boolean markAllStale() {
-        boolean hadAny = !unused.isEmpty();
-        unused.clear();
+    private void abandon() {
         pass = null;
+        List.copyOf(waiting.keySet()).forEach(table -> release(table, Optional.empty()));
+    }
+
+    void markAllStale() {
+        unused.clear();
         missesUntilPass = limits.missesWhenCold();
-        return hadAny;
+        abandon();
     }
 
     void forEach(BiConsumer<String, TableView> visitor) {
@@ -118,27 +161,28 @@ final class BulkViews {
         return ports.metadata()
                 .readViews(slice, limits.viewSlices())
                 .thenCompose(views -> Async.whenFree(ports.loop(), views))
-                .thenAccept(views -> {
-                    if (own.equals(pass)) {
-                        views.forEach((table, view) -> keep(own, table, view));
-                    }
-                });
+                .thenAccept(views -> views.forEach((table, view) -> keep(own, table, view)));
     }
 
     private void keep(Pass own, String table, byte[] view) {
         own.found++;
-        if (!own.overtaken.contains(table) && !isCached.test(table) && unused.size() < limits.cachedTables()) {
+        if (!own.equals(pass) || own.overtaken.contains(table)) {
+            return;
+        }
+        if (waiting.containsKey(table)) {
+            release(table, Optional.of(view));
+        } else if (!isCached.test(table) && unused.size() < limits.cachedTables()) {
             unused.put(table, view);
         }
     }
 
     private void end(Pass own, boolean isWhole, long nanos) {
-        pass = null;
         if (isWhole) {
             missesUntilPass = Math.max(limits.missesWhenWarm(), own.found / VIEWS_FOR_A_MISS);
             ports.events().record(Event.VIEWS_LOADED, "", own.found + " tables in " + nanos / 1_000_000 + " ms");
         } else {
             missesUntilPass = limits.missesWhenCold();
         }
+        abandon();
     }
 }

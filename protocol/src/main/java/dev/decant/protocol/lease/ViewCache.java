@@ -21,7 +21,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -207,11 +206,12 @@ public final class ViewCache {
     }
 
     void markAllStale(String why) {
-        if (bulk.markAllStale() || !entries.isEmpty()) {
+        if (size() > 0) {
             events.record(Event.CACHE_FLUSHED, "", why);
         }
         entries.values().forEach(entry -> entry.stale = true);
         entries.clear();
+        bulk.markAllStale();
     }
 
     /** A table that is seldom used would otherwise cost its next request a load, on every server and after every move. */
@@ -236,16 +236,19 @@ public final class ViewCache {
         }
         Entry entry = new Entry();
         entries.put(table, entry);
-        Optional<TableView> known = bulk.take(table);
-        if (known.isPresent()) {
-            entry.view.complete(known.get());
-            return entry;
-        }
-        return begin(table, entry);
+        return follow(table, entry, bulk.take(table, () -> read(table, entry)));
     }
 
     private Entry begin(String table, Entry entry) {
-        Async.whenEnded(catalog.load(table).thenApply(facts -> viewOf(facts, entry)), (view, failure) -> {
+        return follow(table, entry, read(table, entry));
+    }
+
+    private CompletableFuture<TableView> read(String table, Entry entry) {
+        return catalog.load(table).thenApply(facts -> viewOf(facts, entry));
+    }
+
+    private Entry follow(String table, Entry entry, CompletableFuture<TableView> load) {
+        Async.whenEnded(load, (view, failure) -> {
             // That a table is not there is never kept: it is usable as soon as its promotion can be read.
             if (failure != null || view.live().isEmpty()) {
                 forget(table, entry);

@@ -1,5 +1,6 @@
 package dev.decant.protocol.lease;
 
+import dev.decant.protocol.port.MetadataRow;
 import static dev.decant.protocol.catalog.Orders.facts;
 import static dev.decant.protocol.catalog.Orders.reached;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,6 +52,8 @@ class BulkViewsTest {
     };
     private final ViewCache cache = new ViewCache(ports, "a", new Catalog(ports, limits), limits);
     private boolean hasLevel = true;
+    private final List<CompletableFuture<List<MetadataRow>>> slowLoads = new ArrayList<>();
+    private boolean areLoadsSlow;
     private int loads;
 
     @Test
@@ -88,6 +91,25 @@ class BulkViewsTest {
         answer(1, "u");
 
         assertThat(Stream.of("t", "u")).allMatch(this::needsLoad);
+    }
+
+    @Test
+    void besideAPassFewTablesAreLoadedAloneAndTheOthersTakeWhatComesFirst() {
+        miss("first", "second");
+        areLoadsSlow = true;
+        assertThat(Stream.of("a", "b")).allMatch(this::needsLoad);
+        assertThat(Stream.of("next", "brought", "announced", "moving")).noneMatch(this::needsLoad);
+        ViewCache.Entry announced = cache.entry("announced");
+
+        slowLoads.get(0).complete(List.of(CREATED.toRow()));
+        assertThat(slowLoads).as("with that of the next").hasSize(3);
+        cache.markStale("announced");
+        assertThat(announced.isStale()).isTrue();
+        answer(0, "brought", "announced");
+
+        assertThat(cache.entry("brought").view()).isCompleted();
+        assertThat(announced.view()).isNotDone();
+        assertThat(slowLoads).as("with those of the announced and the moving one").hasSize(5);
     }
 
     @Test
@@ -132,6 +154,10 @@ class BulkViewsTest {
             }
             case "read" -> {
                 loads++;
+                if (areLoadsSlow) {
+                    slowLoads.add(new CompletableFuture<>());
+                    yield slowLoads.get(slowLoads.size() - 1);
+                }
                 yield CompletableFuture.completedFuture(List.of(CREATED.toRow()));
             }
             case "readViews" -> {

@@ -1,5 +1,7 @@
 package dev.decant.store.catalog;
 
+import org.jspecify.annotations.Nullable;
+import dev.decant.store.format.Tagged;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.protocol.Safeguard;
@@ -54,6 +56,8 @@ public final class KeptViews {
         Optional<Long> scannedAt = Optional.empty();
         long scannedVersion;
         long readAt;
+        List<Lines.View> given = List.of();
+        Tagged.@Nullable Encoded encoded;
     }
 
     private final LocalReplica replica;
@@ -72,10 +76,10 @@ public final class KeptViews {
     }
 
     public static void serve(LocalReplica replica, NodePorts ports, String release) {
-        replica.handlers().on(Lines.READ_VIEWS, new KeptViews(replica, ports, release)::answer);
+        replica.handlers().onEncoded(Lines.READ_VIEWS, new KeptViews(replica, ports, release)::answer);
     }
 
-    private CompletableFuture<Lines.Views> answer(String callersSite, Lines.ReadViews asked) {
+    private CompletableFuture<Tagged.Encoded> answer(String callersSite, Lines.ReadViews asked) {
         // Another release may make another view of the same facts.
         if (!callersSite.equals(site) || !asked.release().equals(release)) {
             throw new Unavailable("it has views only for servers of release " + release + " in " + site);
@@ -93,10 +97,20 @@ public final class KeptViews {
         }
         // Checked only now, after the call has arrived: a read that it shares may have begun before a write that the
         // caller knows of.
-        return slice.reading.thenApply(read -> new Lines.Views(slice.tables.values().stream()
+        return slice.reading.thenApply(read -> encoded(slice));
+    }
+
+    /** Each of a site's servers asks for the same bytes. */
+    private Tagged.Encoded encoded(Slice slice) {
+        List<Lines.View> views = slice.tables.values().stream()
                 .filter(this::isCurrent)
                 .flatMap(it -> it.view.stream())
-                .toList()));
+                .toList();
+        if (slice.encoded == null || !views.equals(slice.given)) {
+            slice.given = views;
+            slice.encoded = new Tagged.Encoded(Tagged.encode(new Lines.Views(views)));
+        }
+        return slice.encoded;
     }
 
     private boolean isCurrent(Kept kept) {
@@ -112,6 +126,9 @@ public final class KeptViews {
         if (!scans && now - slice.readAt < READ_AGAIN_NANOS) {
             return Async.done();
         }
+        if (!scans && slice.tables.values().stream().allMatch(this::isCurrent)) {
+            return Async.done();
+        }
         Map<Long, Kept> current = new TreeMap<>(slice.tables);
         current.values().removeIf(it -> !isCurrent(it));
         List<HashRange> ranges = scans
@@ -120,9 +137,6 @@ public final class KeptViews {
                         .filter(hash -> !current.containsKey(hash))
                         .map(hash -> new HashRange(hash, hash + 1))
                         .toList();
-        if (ranges.isEmpty()) {
-            return Async.done();
-        }
         return replica.snapshot()
                 .thenCompose(snapshot -> ports.workers()
                         .now(() -> new Reading(snapshot, version, current).all(ranges))
