@@ -116,6 +116,35 @@ class DeadMirrorTest {
         assertThat(fleet.now(move).cancelledBecause()).isEmpty();
     }
 
+    /** The write of the promotion fails, and lands only once every site has confirmed the cancel's first step. */
+    @Test
+    void norIsOneUnderWhichThePromotionSurfaces() {
+        fleet.read(WEST, "t", 1, n -> "p0");
+        boolean[] hasBegun = {false};
+        fleet.world.backend().setFaultInjector(call -> call.steps().stream()
+                .flatMap(it -> {
+                    boolean isOfCancel = it.order().unaskedBecause().isPresent();
+                    hasBegun[0] |= isOfCancel && it.step() == Step.MIRRORING;
+                    return it.step() == Step.PROMOTED
+                            ? Stream.of(CallOutcome.GHOST)
+                            : Stream.of(CallOutcome.REFUSED).filter(any -> isOfCancel && hasBegun[0]);
+                })
+                .findFirst());
+        nodes("cold", WEST).forEach(SimulatedNode::kill);
+        fleet.ask(EAST, server -> server.moves().promote("t", move.id()));
+        fleet.await(ofMinutes(2), () -> hasBegun[0]);
+        assertThat(fleet.shapeOf("t")).isEqualTo("hot/1");
+
+        fleet.world.backend().surfaceAll();
+        fleet.await(ofMinutes(1), () -> fleet.shapeOf("t").equals("cold/1"));
+        fleet.world.backend().setFaultInjector(call -> Optional.empty());
+        nodes("cold", WEST).forEach(SimulatedNode::restart);
+        fleet.world.runFor(ofMinutes(3));
+
+        assertThat(fleet.shapeOf("t")).isEqualTo("cold/1");
+        assertThat(fleet.now(move).cancelledBecause()).isEmpty();
+    }
+
     @Test
     void aRollbackIsNeverCancelled() {
         fleet.ask(EAST, server -> server.moves().promote("t", move.id()));
