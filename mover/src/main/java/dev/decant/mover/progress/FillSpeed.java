@@ -11,6 +11,8 @@ final class FillSpeed {
     /** For a first move without a greatest rate. Most pieces are verified by the log, and no row is read. */
     private static final double USUAL_WEIGHT = 0.1;
 
+    private static final double GREATER_PART = 1.1;
+
     private RecentRate loads = new RecentRate();
     private RecentRate verifications = new RecentRate();
     private boolean isVerifying;
@@ -19,6 +21,10 @@ final class FillSpeed {
 
     /** @param bytesPerSecond this mover's part of the greatest rate, which loads and verifications share */
     void limitTo(long bytesPerSecond) {
+        // Another mover has finished, and left this one its part. What was measured under the old cap is then far too low.
+        if (isCapped() && bytesPerSecond > GREATER_PART * cap) {
+            forget();
+        }
         cap = (double) bytesPerSecond;
     }
 

@@ -3,7 +3,6 @@ package dev.decant.sim.batch;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThatCode;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.batch.MoveBatch;
@@ -121,13 +120,11 @@ class ProgressTest {
         expectTrueEtas(looks.stream().filter(it -> it.fraction == 0).toList());
     }
 
-    /** Expected to fail: just after it has begun to copy, its ETA is over 1.5 times the truth. */
+    /** The other mover finishes meanwhile, and leaves this one its part of the rate. */
     @Test
     void andItsEtaStaysTrueOnceItCopies() {
         watchAQueuedMove();
-        assumeThatCode(() -> expectTrueEtas(looks))
-                .as("expected to fail: the ETA is off once the move copies")
-                .doesNotThrowAnyException();
+        expectTrueEtas(looks);
     }
 
     private void watchAQueuedMove() {
