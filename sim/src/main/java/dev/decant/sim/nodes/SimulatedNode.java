@@ -49,6 +49,15 @@ public final class SimulatedNode {
         return machine;
     }
 
+    /** What it tells movers of its cores, in percent, until it restarts. Its work is paced as before. */
+    public void showLoad(int requests, int budget) {
+        workers.showLoad(requests, budget);
+    }
+
+    public boolean hearsOfWaitingStarts() {
+        return workers.hearsOfWaitingStarts();
+    }
+
     SimulatedWorkers workers() {
         return workers;
     }

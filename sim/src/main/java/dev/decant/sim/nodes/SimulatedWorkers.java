@@ -1,5 +1,6 @@
 package dev.decant.sim.nodes;
 
+import java.util.Optional;
 import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.WorkPriority;
@@ -21,6 +22,8 @@ public final class SimulatedWorkers implements Workers {
     private final Backend backend;
     private final Machine machine;
     private BackgroundPolicy policy = BackgroundPolicy.DEFAULT;
+    private Optional<NodeLoad> shown = Optional.empty();
+    private boolean hearsOfWaitingStarts;
     private long heldUntil;
     private Duration turn = Duration.ZERO;
     private long nextTurn;
@@ -70,7 +73,16 @@ public final class SimulatedWorkers implements Workers {
             heldUntil = machine.nanos() + Duration.ofMillis(told.holdMillis()).toNanos();
         }
         policy = policy.updatedBy(told);
-        return new NodeLoad(machine.toString(), 0, policy.sharePercent(), 0);
+        hearsOfWaitingStarts = told.stepsMillis() > 0;
+        return shown.orElse(new NodeLoad(machine.toString(), 0, policy.sharePercent(), 0));
+    }
+
+    void showLoad(int requests, int budget) {
+        shown = Optional.of(new NodeLoad(machine.toString(), requests, budget, 0));
+    }
+
+    boolean hearsOfWaitingStarts() {
+        return hearsOfWaitingStarts;
     }
 
     /** On a real node, whatever blocks the loop holds up every replica. */

@@ -1,0 +1,104 @@
+package dev.decant.sim.batch;
+
+import static dev.decant.sim.batch.Fleet.EAST;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.pacing.BackgroundLimits;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.sim.nodes.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** While clients are busy, small moves begin at the pace that the nodes' budgets set, and their steps rest with all other work. */
+class SteeredStartsTest {
+    private static final long SECOND_MICROS = 1_000_000;
+    private static final long REST_MICROS = 300_000;
+
+    private final Fleet fleet = new Fleet(1, new Limits() {
+        @Override
+        public Duration restLeftAt(long wallMicros) {
+            return Duration.ofNanos(1000 * Math.max(0, REST_MICROS - wallMicros % SECOND_MICROS));
+        }
+    });
+    private final List<String> tables = Fleet.names("t", 200);
+    private final Set<String> begun = new HashSet<>();
+    /** How far into its second each write of a step was sent. */
+    private final List<Long> writtenAt = new ArrayList<>();
+
+    @BeforeEach
+    void applyABatchBesideBusyClients() {
+        fleet.create(tables, "hot", "", 0);
+        budget(4);
+        fleet.world.runFor(ofSeconds(10));
+        fleet.world.backend().setFaultInjector(call -> {
+            if (call.caller().site() == EAST && !call.steps().isEmpty()) {
+                writtenAt.add(call.caller().wallMicros() % SECOND_MICROS);
+            }
+            if (call.steps().stream().anyMatch(it -> it.step() == Step.CREATED)) {
+                begun.add(call.table());
+            }
+            return Optional.empty();
+        });
+        fleet.apply(tables, "placement=cold");
+        fleet.world.runFor(ofSeconds(10));
+    }
+
+    @Test
+    void theyFollowTheBudgetWithinSecondsAndTheQueueStaysShort() {
+        assertThat(begunWithin(ofSeconds(10))).isBetween(17, 23);
+        assertThat(fleet.ordered.size() - begun.size()).isLessThan(128);
+        assertThat(nodes()).allMatch(SimulatedNode::hearsOfWaitingStarts);
+
+        budget(16);
+        fleet.world.runFor(ofSeconds(2));
+        assertThat(begunWithin(ofSeconds(10))).isBetween(70, 90);
+
+        fleet.await(ofMinutes(1), () -> fleet.batch().hasEnded());
+        fleet.world.runFor(ofSeconds(15));
+        assertThat(nodes()).noneMatch(SimulatedNode::hearsOfWaitingStarts);
+    }
+
+    @Test
+    void noStepIsWrittenInARest() {
+        writtenAt.clear();
+        fleet.world.runFor(ofSeconds(20));
+        // The mover's clock may have drifted a little while it waited.
+        assertThat(writtenAt).hasSizeGreaterThan(100).noneMatch(it -> it > 1000 && it < REST_MICROS - 1000);
+    }
+
+    @Test
+    void aLeastRateLiftsIt() {
+        fleet.ask(
+                EAST,
+                server -> server.background()
+                        .set(new BackgroundLimits(Optional.of(1L), Optional.empty(), Optional.empty())));
+        fleet.world.runFor(ofSeconds(15));
+        assertThat(begun).hasSameSizeAs(tables);
+    }
+
+    private int begunWithin(Duration time) {
+        int before = begun.size();
+        fleet.world.runFor(time);
+        return begun.size() - before;
+    }
+
+    private void budget(int percent) {
+        nodes().forEach(it -> it.showLoad(30, percent));
+    }
+
+    private List<SimulatedNode> nodes() {
+        return Stream.of("hot", "cold", "catalog")
+                .flatMap(ring -> fleet.world.nodes().nodesOf(ring, EAST).stream())
+                .toList();
+    }
+}
