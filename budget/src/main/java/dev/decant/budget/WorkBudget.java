@@ -175,7 +175,8 @@ public class WorkBudget {
             queue.holdFor(hold);
         }
         if (told.stepsMillis() > 0) {
-            stepsUntil = System.nanoTime() + Duration.ofMillis(told.stepsMillis()).toNanos();
+            stepsUntil =
+                    System.nanoTime() + Duration.ofMillis(told.stepsMillis()).toNanos();
         }
         policy = policy.updatedBy(told);
         return new NodeLoad(node, percent(requests), percent(share()), queue.waiting());

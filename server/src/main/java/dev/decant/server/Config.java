@@ -1,10 +1,10 @@
 package dev.decant.server;
 
-import dev.decant.budget.Rests;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.bucket.BucketConfig;
+import dev.decant.budget.Rests;
 import dev.decant.mover.config.Limits;
 import dev.decant.server.json.Json;
 import java.io.IOException;

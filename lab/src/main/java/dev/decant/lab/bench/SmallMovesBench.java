@@ -61,7 +61,8 @@ final class SmallMovesBench implements Callable<Integer> {
         List<Table> all = new ArrayList<>(Workload.still(BUSY_TABLES, BUSY_DOCS));
         all.addAll(moving);
         IntStream.range(0, tables).forEach(n -> all.add(new Table("empty-" + n, "hot", 1, 0)));
-        try (Testbed bed = new Testbed(setup, setup.shape().catalogRing(catalogRing).frugal(false), all, report)) {
+        try (Testbed bed =
+                new Testbed(setup, setup.shape().catalogRing(catalogRing).frugal(false), all, report)) {
             report.timed("creating %,d tables".formatted(all.size()), bed.load()::createTables);
             Preload.run(bed.cluster(), bed.load());
             bed.quiesce();
@@ -77,12 +78,18 @@ final class SmallMovesBench implements Callable<Integer> {
     private Figures measure(Testbed bed, List<Table> moving) {
         ClusterMetrics nodes = new ClusterMetrics(bed.cluster(), ClusterProcess.Role.STORAGE);
         // At full speed, as the compilers need a certain number of moves and not of seconds.
-        bed.operator().background().set(new Background.Wanted(null, null, 100L, null)).execute();
+        bed.operator()
+                .background()
+                .set(new Background.Wanted(null, null, 100L, null))
+                .execute();
         try (LocalRun warmUp = bed.countInTurns(bed.traffic(), true)) {
             report.result(
                     "warming up: %.1f s", warmUp.apply(plan(moving, 0), false).promotedSeconds());
         }
-        bed.operator().background().set(new Background.Wanted(null, null, null, null)).execute();
+        bed.operator()
+                .background()
+                .set(new Background.Wanted(null, null, null, null))
+                .execute();
         bed.quiesce();
         StallReport stalls = new StallReport(bed.cluster());
         long callsBefore = nodes.sum(CALLS);

@@ -1,10 +1,10 @@
 package dev.decant.mover.catalog;
 
-import java.util.function.UnaryOperator;
-import java.util.function.BooleanSupplier;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * How many tables a process is working on. A request to a node costs far more than a row in it does, so with many
@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 public final class BatchingDelay {
     private static final int FEW = 4;
     private static final int MANY = 64;
+    private static final int MOST_AT_THE_END = 16;
     private static final int BATCHES_A_STEP = 6;
     private static final int NODE_CALLS_A_BATCH = 8;
     private static final int BATCHES_A_COHORT = 10;
@@ -20,6 +21,7 @@ public final class BatchingDelay {
 
     private final Supplier<Duration> longest;
     private BooleanSupplier isAlwaysMany = () -> false;
+    private BooleanSupplier isEnding = () -> false;
     private UnaryOperator<Duration> pastRest = UnaryOperator.identity();
     private int size;
 
@@ -30,9 +32,11 @@ public final class BatchingDelay {
     /**
      * For a mover whose pace is steered.
      *
+     * @param isEnding whether a batch waits only for the steps that are under way, which then gather briefly
      * @param pastRest lengthens a wait that would end while background work rests
      */
-    public void steerBy(BooleanSupplier isAlwaysMany, UnaryOperator<Duration> pastRest) {
+    public void steerBy(BooleanSupplier isAlwaysMany, BooleanSupplier isEnding, UnaryOperator<Duration> pastRest) {
+        this.isEnding = isEnding;
         this.isAlwaysMany = isAlwaysMany;
         this.pastRest = pastRest;
     }
@@ -82,7 +86,8 @@ public final class BatchingDelay {
 
     /** The same without any rest. */
     public Duration usual() {
-        int tables = isAlwaysMany.getAsBoolean() ? MANY : Math.min(size, MANY);
+        int tables =
+                isAlwaysMany.getAsBoolean() ? MANY : Math.min(size, isEnding.getAsBoolean() ? MOST_AT_THE_END : MANY);
         return Duration.ofNanos(longest.get().toNanos() * Math.max(0, tables - FEW) / (MANY - FEW));
     }
 }

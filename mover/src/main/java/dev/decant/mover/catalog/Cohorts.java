@@ -4,6 +4,7 @@ import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -13,19 +14,44 @@ import java.util.function.Supplier;
  */
 public final class Cohorts {
 
+    /** About as long as the steps from a fill to its promotion take. */
+    private static final long LAST_FOR_NANOS = Duration.ofSeconds(3).toNanos();
+
     private final ProtocolLoop loop;
     private final Supplier<Duration> gathering;
+    private final BooleanSupplier areMoreQueued;
     private CompletableFuture<Void> next = Async.done();
+    private int filling;
+    private long lastUntil;
 
     /** @param gathering how long the first of a cohort waits for others */
-    public Cohorts(ProtocolLoop loop, Supplier<Duration> gathering) {
+    public Cohorts(ProtocolLoop loop, Supplier<Duration> gathering, BooleanSupplier areMoreQueued) {
         this.loop = loop;
         this.gathering = gathering;
+        this.areMoreQueued = areMoreQueued;
+        this.lastUntil = loop.nanos();
+    }
+
+    /** Counts a fill among those that a cohort may wait for. */
+    public <T> CompletableFuture<T> during(CompletableFuture<T> fill) {
+        filling++;
+        return fill.whenComplete((filled, failure) -> {
+            filling--;
+            lastUntil = loop.nanos() + LAST_FOR_NANOS;
+            if (isLast()) {
+                next.complete(null);
+            }
+        });
+    }
+
+    /** Whether the fills have just ended, and no more are to come. The time of a batch is then that of these moves' steps. */
+    public boolean isLast() {
+        return filling == 0 && lastUntil - loop.nanos() > 0 && !areMoreQueued.getAsBoolean();
     }
 
     /** Done when the next cohort sets off. */
     public CompletableFuture<Void> next() {
-        if (next.isDone() && !gathering.get().isZero()) {
+        if (next.isDone() && !gathering.get().isZero() && !isLast()) {
             next = Async.sleep(loop, gathering.get());
         }
         return next;

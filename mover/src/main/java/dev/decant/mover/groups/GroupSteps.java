@@ -239,11 +239,11 @@ public final class GroupSteps implements StepWork {
         Precedence precedence = copies.passes().precedence();
         return precedence.during(
                 task.order().terms().priority(),
-                rank -> isFilledHere(task, target)
-                        .thenCompose(fills -> fills
-                                ? requireMarkers(task, incarnation)
-                                        .thenCompose(kept -> copies.fill(task, source.get(), target, rank))
-                                : CompletableFuture.completedFuture(CopyTotals.NONE))
+                rank -> cohorts.during(isFilledHere(task, target)
+                                .thenCompose(fills -> fills
+                                        ? requireMarkers(task, incarnation)
+                                                .thenCompose(kept -> copies.fill(task, source.get(), target, rank))
+                                        : CompletableFuture.completedFuture(CopyTotals.NONE)))
                         .thenCompose(tally -> (task.order().terms().priority() > 0 ? Async.done() : cohorts.next())
                                 .thenCompose(gathered -> carry(task, incarnation, moves, rank))
                                 .thenApply(carried -> tally)));

@@ -450,7 +450,7 @@ public final class GroupTidier {
 
     private CompletableFuture<Boolean> attend(Holder holder, Held held, String table, TableIncarnation incarnation) {
         String id = held.shard().storage();
-        List<Storage> live = incarnation.viewIn(settings.site()).live();
+        List<Storage> live = incarnation.liveIn(settings.site());
         Optional<Storage> keeper = incarnation.lastSwitchIn(settings.site());
         if (keeper.isEmpty()
                 || Stream.concat(keeper.stream(), live.stream())

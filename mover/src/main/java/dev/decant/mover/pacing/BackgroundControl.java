@@ -280,11 +280,17 @@ public final class BackgroundControl {
         int share = current.nodeSharePercent().orElse(0L).intValue();
         return ports.capacity()
                 .follow(new BackgroundPolicy(
-                        limitsStamp, share, ownHold().stamp(), heldFor().toMillis(),
- doStartsWait() ? 2 * betweenTellings().toMillis() : 0))
+                        limitsStamp,
+                        share,
+                        ownHold().stamp(),
+                        heldFor().toMillis(),
+                        doStartsWait() ? 2 * betweenTellings().toMillis() : 0))
                 .thenAccept(loads -> {
                     nodes = loads;
- meanRequests = loads.stream().mapToInt(NodeLoad::requests).average().orElse(0);
+                    meanRequests = loads.stream()
+                            .mapToInt(NodeLoad::requests)
+                            .average()
+                            .orElse(0);
                     lowBudget = loads.stream()
                             .mapToInt(NodeLoad::budget)
                             .sorted()

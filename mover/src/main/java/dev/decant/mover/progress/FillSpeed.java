@@ -21,7 +21,8 @@ final class FillSpeed {
 
     /** @param bytesPerSecond this mover's part of the greatest rate, which loads and verifications share */
     void limitTo(long bytesPerSecond) {
-        // Another mover has finished, and left this one its part. What was measured under the old cap is then far too low.
+        // Another mover has finished, and left this one its part. What was measured under the old cap is then far too
+        // low.
         if (isCapped() && bytesPerSecond > GREATER_PART * cap) {
             forget();
         }

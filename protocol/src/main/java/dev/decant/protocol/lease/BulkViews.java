@@ -1,8 +1,5 @@
 package dev.decant.protocol.lease;
 
-import java.util.function.Supplier;
-import java.util.List;
-import java.util.LinkedHashMap;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.CompactView;
@@ -13,6 +10,8 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.Async;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +71,10 @@ final class BulkViews {
             return Async.call(() -> CompletableFuture.completedFuture(CompactView.decode(known)));
         }
         CompletableFuture<Optional<byte[]>> turn = new CompletableFuture<>();
-        if (pass == null || loading < LOADS_BESIDE_A_PASS || pass.overtaken.contains(table) || waiting.containsKey(table)) {
+        if (pass == null
+                || loading < LOADS_BESIDE_A_PASS
+                || pass.overtaken.contains(table)
+                || waiting.containsKey(table)) {
             drop(table);
             turn.complete(Optional.empty());
         } else {

@@ -1,6 +1,5 @@
 package dev.decant.protocol.lease;
 
-import dev.decant.protocol.port.MetadataRow;
 import static dev.decant.protocol.catalog.Orders.facts;
 import static dev.decant.protocol.catalog.Orders.reached;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Orders;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.level.ClusterLevel;
+import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
@@ -109,7 +109,9 @@ class BulkViewsTest {
 
         assertThat(cache.entry("brought").view()).isCompleted();
         assertThat(announced.view()).isNotDone();
-        assertThat(slowLoads).as("with those of the announced and the moving one").hasSize(5);
+        assertThat(slowLoads)
+                .as("with those of the announced and the moving one")
+                .hasSize(5);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.decant.sim.nodes;
 
-import java.util.Optional;
 import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.WorkPriority;
@@ -8,6 +7,7 @@ import dev.decant.sim.machine.Machine;
 import dev.decant.sim.store.Backend;
 import dev.decant.store.port.Workers;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;

@@ -121,15 +121,17 @@ class DeadMirrorTest {
     void norIsOneUnderWhichThePromotionSurfaces() {
         fleet.read(WEST, "t", 1, n -> "p0");
         boolean[] hasBegun = {false};
-        fleet.world.backend().setFaultInjector(call -> call.steps().stream()
-                .flatMap(it -> {
-                    boolean isOfCancel = it.order().unaskedBecause().isPresent();
-                    hasBegun[0] |= isOfCancel && it.step() == Step.MIRRORING;
-                    return it.step() == Step.PROMOTED
-                            ? Stream.of(CallOutcome.GHOST)
-                            : Stream.of(CallOutcome.REFUSED).filter(any -> isOfCancel && hasBegun[0]);
-                })
-                .findFirst());
+        fleet.world
+                .backend()
+                .setFaultInjector(call -> call.steps().stream()
+                        .flatMap(it -> {
+                            boolean isOfCancel = it.order().unaskedBecause().isPresent();
+                            hasBegun[0] |= isOfCancel && it.step() == Step.MIRRORING;
+                            return it.step() == Step.PROMOTED
+                                    ? Stream.of(CallOutcome.GHOST)
+                                    : Stream.of(CallOutcome.REFUSED).filter(any -> isOfCancel && hasBegun[0]);
+                        })
+                        .findFirst());
         nodes("cold", WEST).forEach(SimulatedNode::kill);
         fleet.ask(EAST, server -> server.moves().promote("t", move.id()));
         fleet.await(ofMinutes(2), () -> hasBegun[0]);

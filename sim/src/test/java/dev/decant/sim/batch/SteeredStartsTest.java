@@ -32,6 +32,7 @@ class SteeredStartsTest {
     });
     private final List<String> tables = Fleet.names("t", 200);
     private final Set<String> begun = new HashSet<>();
+    private final Set<String> promoted = new HashSet<>();
     /** How far into its second each write of a step was sent. */
     private final List<Long> writtenAt = new ArrayList<>();
 
@@ -46,6 +47,9 @@ class SteeredStartsTest {
             }
             if (call.steps().stream().anyMatch(it -> it.step() == Step.CREATED)) {
                 begun.add(call.table());
+            }
+            if (call.steps().stream().anyMatch(it -> it.step() == Step.PROMOTED)) {
+                promoted.add(call.table());
             }
             return Optional.empty();
         });
@@ -74,6 +78,15 @@ class SteeredStartsTest {
         fleet.world.runFor(ofSeconds(20));
         // The mover's clock may have drifted a little while it waited.
         assertThat(writtenAt).hasSizeGreaterThan(100).noneMatch(it -> it > 1000 && it < REST_MICROS - 1000);
+    }
+
+    @Test
+    void theLastMovesWaitForNoOthers() {
+        budget(100);
+        fleet.await(ofMinutes(1), () -> begun.size() == tables.size());
+        long began = fleet.world.timeline().now();
+        fleet.await(ofMinutes(1), () -> promoted.size() == tables.size());
+        assertThat(Duration.ofNanos(fleet.world.timeline().now() - began)).isLessThan(ofSeconds(3));
     }
 
     @Test

@@ -93,6 +93,11 @@ public final class PacedWorkers implements Workers {
     }
 
     @Override
+    public void discount(int rows) {
+        budget.countRequests(-rows);
+    }
+
+    @Override
     public double cores() {
         return budget.cores();
     }

@@ -1,7 +1,5 @@
 package dev.decant.store.catalog;
 
-import org.jspecify.annotations.Nullable;
-import dev.decant.store.format.Tagged;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.protocol.Safeguard;
@@ -15,6 +13,7 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.Tagged;
 import dev.decant.store.port.NodePorts;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.replica.ReplicaSnapshot;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shared catalog replica's side of {@link Lines#READ_VIEWS}. It works out each table's view once, and gives it to every server for as

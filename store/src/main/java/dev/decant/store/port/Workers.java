@@ -29,6 +29,9 @@ public interface Workers {
         return pace.isPresent() ? paced(pace.get(), work) : now(work);
     }
 
+    /** So many of the rows that its disks count are a move's. They would else pass for clients' requests, and shrink the budget. */
+    default void discount(int rows) {}
+
     /** How many the budget allows now. May be infinite. */
     default double cores() {
         return Double.POSITIVE_INFINITY;

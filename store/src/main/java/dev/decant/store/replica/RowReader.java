@@ -63,7 +63,12 @@ final class RowReader {
         RowRoom.Share share = room.share(kind, RowRoom.Purpose.READ);
         long most = (long) slice.size() * limits.apartBytes();
         return (share.growTo(most) ? Async.done() : share.await(most))
-                .thenCompose(granted -> values(slice))
+                .thenCompose(granted -> {
+                    if (kind == WriteQueue.Kind.FILL) {
+                        workers.discount(slice.size());
+                    }
+                    return values(slice);
+                })
                 .thenAccept(visitor)
                 .whenComplete((visited, failure) -> share.close());
     }

@@ -488,7 +488,7 @@ public final class TransferCalls {
             @Tag(2) int sharePercent,
             @Tag(3) long holdStamp,
             @Tag(4) long holdMillis,
- @Tag(64) long stepsMillis) {}
+            @Tag(64) long stepsMillis) {}
 
     /** See {@link dev.decant.protocol.port.NodeLoad}. */
     public record Spending(
