@@ -105,28 +105,31 @@ class AssumptionsTest {
                 .doesNotContain(Story.BROKEN);
     }
 
-    /** A conditional put fails with its row on east-hot1 alone, whose disk is away while the ballots are lost and a patch wins. */
+    /** A failed conditional put is left on west-hot1 alone, which is replaced. East loses its ballots, and a patch wins there in a cut. */
     @Test
     void aVoidRowIsNotShownByASiteThatHasYetToHearOfItsRival() {
         String told = tell(BEFORE.replace("deploy east", "deploy east,west") + """
                 doc put k as first at east-s1
                 wait 1s
-                wire * east-hot1 pull,catch-up,fetch refused
+                wire east-hot*,west-hot2,west-hot3 * pull,catch-up,fetch refused
+                wire west-hot1 east-hot2,east-hot3 pull refused
                 wire east-s1 east-hot2,east-hot3 write refused
                 doc put k if first at east-s1
-                node east-hot1 kill
+                wait 20s
+                node west-hot1 kill
+                node east-hot1 kill,empty
                 unwire
-                node east-hot1 replace
+                node east-hot1 recover
+                node west-hot1 replace
                 wait 1m
                 node east-catalog* kill,empty,recover
                 wait 2m
-                wire west-hot* east-hot2,east-hot3,east-hot4 pull,catch-up,fetch refused
-                wait 10s
+                cut west
                 doc patch k if first at east-s2
-                node east-hot1 recover
-                wait 20s
+                node west-hot1 recover
+                wait 1m
                 doc get k at west-s1
-                unwire
+                heal
                 wait 1m
                 doc get k at west-s2
                 """);

@@ -172,12 +172,13 @@ public final class RoundHistory {
                 all.stream().filter(it -> it.ended < untilNanos).toList();
         List<KeyRequest> winners =
                 answered.stream().filter(it -> it.isConditional() && it.isOk()).toList();
+        // A read may overrule a write that has yet to be sent, and says nothing of where that has got to.
         Map<KeyRequest, List<KeyRequest>> witnesses = new HashMap<>();
         winners.forEach(winner -> witnesses.put(
                 winner,
                 answered.stream()
                         .filter(it -> it.id == winner.id
-                                || (it.is(Verb.GET) && it.isOk() && it.shown().covers(winner.shown())))
+                                || (it.is(Verb.GET) && it.isOk() && it.ended >= winner.began && it.shown().covers(winner.shown())))
                         .toList()));
         List<KeyRequest> judged = answered.stream()
                 .filter(it -> it.isConditional() && it.began > homedSince && it.told.status() != Status.NOT_HOME)
