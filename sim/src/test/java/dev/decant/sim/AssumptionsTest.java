@@ -2,7 +2,6 @@ package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.sim.campaign.SafeguardRemover;
 import dev.decant.sim.story.Story;
@@ -261,32 +260,6 @@ class AssumptionsTest {
         assumeFalse(
                 told.contains("get k\n  failed"),
                 "expected to fail: a loss of the catalog could take either answer back");
-    }
-
-    /** The successor cannot tell that the retained copy has nothing that the primary lacks, so it waits for that copy's nodes. */
-    @Test
-    void aHomeIsSucceededBesideARetainedCopyThatIsDown() {
-        String told = tell("""
-                deploy east,west
-                create hot/1
-                await table
-                move cold/1 as away retain 24h
-                await away promoted
-                wait 1m
-                node west-hot* kill
-                cut east
-                retire east at west-s1
-                wait 2m
-                doc put k if absent at west-s1
-                node west-hot* recover
-                await new-home west
-                doc put j if absent at west-s1
-                """);
-
-        assertThat(told).doesNotContain(Story.BROKEN).endsWith("doc put j if absent at west-s1\n  ok\n");
-        assumeTrue(
-                told.contains("doc put k if absent at west-s1\n  ok"),
-                "expected to fail: a succession waits for a quorum of every copy that is not purged");
     }
 
     private static String tell(String story) {

@@ -51,6 +51,7 @@ public final class BarrierRepair {
     private final Set<String> repaired = new HashSet<>();
     private List<String> sites = List.of();
     private State state = State.RUNNING;
+    private boolean asksOldCopies = true;
     private long advancedAt;
     private long advances;
 
@@ -61,6 +62,12 @@ public final class BarrierRepair {
         this.copies = copies;
         this.barriers = barriers;
         this.advancedAt = ports.loop().nanos();
+    }
+
+    /** For a caller that knows that the copies which are no longer live have nothing that it needs. */
+    public BarrierRepair withoutOldCopies() {
+        asksOldCopies = false;
+        return this;
     }
 
     /** @param tables absent for all */
@@ -127,7 +134,7 @@ public final class BarrierRepair {
     private CompletableFuture<?> repair(String table, TableIncarnation incarnation) {
         boolean hasLostSite = !settings.siteRegistry().facts().leaving().isEmpty();
         List<Storage> storages = Stream.concat(
-                        hasLostSite ? incarnation.everLive(sites).stream() : Stream.empty(),
+                        hasLostSite && asksOldCopies ? incarnation.everLive(sites).stream() : Stream.empty(),
                         sites.stream().flatMap(site -> Copies.live(incarnation, site).stream()))
                 .distinct()
                 .toList();
@@ -137,7 +144,9 @@ public final class BarrierRepair {
                         sites,
                         site -> requireServed(incarnation, site)
                                 .thenCompose(served -> hasLostSite
-                                        ? copies.carryFromOldCopies(table, incarnation, site)
+                                        ? (asksOldCopies
+                                                        ? copies.carryFromOldCopies(table, incarnation, site)
+                                                        : Async.done())
                                                 .thenCompose(carried -> copies.carryBetweenLiveCopies(
                                                         table, incarnation, site, settings.retiredSites()))
                                         : Async.done())));

@@ -11,6 +11,7 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.PatchedFields;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -56,6 +57,17 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
             UnaryOperator<Eras> eras) {
         Moment noEarlierThan(long least) {
             return new Moment(Math.max(micros, least), floor, rootFloor, site, random, marking, patchTag, eras);
+        }
+
+        Moment afterEndOf(List<Integer> retired) {
+            UnaryOperator<Eras> later = had -> {
+                Eras all = eras.apply(had);
+                for (int other : retired) {
+                    all = all.afterEndOf(other);
+                }
+                return all;
+            };
+            return new Moment(micros, floor, rootFloor, site, random, marking, patchTag, later);
         }
 
         /** It draws here, as a large patch is applied off the loop. */

@@ -73,6 +73,7 @@ final class Round {
     private final Key record;
     private final TableViews.Held held;
     private final LiveSet live;
+    private final BallotStore.Cluster cluster;
     private final int site;
     private final RoundRoom.Share share;
     private final List<Petition> petitions;
@@ -105,7 +106,7 @@ final class Round {
             Subject subject,
             BallotStore.Turn turn,
             TableViews.Held held,
-            int site,
+            BallotStore.Cluster cluster,
             List<Petition> petitions,
             RoundRoom.Share share) {
         this.setting = setting;
@@ -115,7 +116,8 @@ final class Round {
         this.turn = turn;
         this.held = held;
         this.live = setting.live(held);
-        this.site = site;
+        this.cluster = cluster;
+        this.site = cluster.ownSite();
         this.share = share;
         this.beganNanos = setting.ports.loop().nanos();
         this.beganMicros = setting.ports.loop().wallMicros();
@@ -334,6 +336,7 @@ final class Round {
         patchedBytes += isPatch ? before.map(Row::bytes).orElse(0) + change.text().length : 0;
         boolean isTagged = setting.ports.level().hasReached(FormatLevel.V5);
         Change.Moment stamped = (isTagged && isPatch ? now.withNewTag() : now)
+                .afterEndOf(change.isConditional() ? passedOver() : List.of())
                 .noEarlierThan(Math.max(
                         petition.reservedMicros(), stamps.orElse(Stamps.NONE).known() + 1));
         // Any other change draws on the loop's randomness.
@@ -352,6 +355,14 @@ final class Round {
                     petition.isProposed = true;
                     answers.add(() -> petition.tell(ruling));
                 });
+    }
+
+    /** Their ballots are gone as if they were lost, and no settling has asked the copy that was passed over. */
+    private List<Integer> passedOver() {
+        return held.view().home().passedOver().stream()
+                .map(cluster.sites()::indexOf)
+                .filter(number -> number >= 0)
+                .toList();
     }
 
     /** It is refused only once this ballot is accepted. Until then, the unknown stamp may be that of a round which has overtaken this one. */

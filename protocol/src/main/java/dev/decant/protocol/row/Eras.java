@@ -30,6 +30,11 @@ public record Eras(SortedMap<Integer, Long> bySite) {
         return new Eras(next);
     }
 
+    /** After a round that has seen all that counts of that retired site. */
+    public Eras afterEndOf(int site) {
+        return after(site, EPOCH_BITS);
+    }
+
     boolean isBehind(Eras other, int site) {
         return of(site) < other.of(site);
     }

@@ -178,7 +178,10 @@ public final class RoundHistory {
                 winner,
                 answered.stream()
                         .filter(it -> it.id == winner.id
-                                || (it.is(Verb.GET) && it.isOk() && it.ended >= winner.began && it.shown().covers(winner.shown())))
+                                || (it.is(Verb.GET)
+                                        && it.isOk()
+                                        && it.ended >= winner.began
+                                        && it.shown().covers(winner.shown())))
                         .toList()));
         List<KeyRequest> judged = answered.stream()
                 .filter(it -> it.isConditional() && it.began > homedSince && it.told.status() != Status.NOT_HOME)
