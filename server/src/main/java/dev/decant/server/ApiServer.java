@@ -1,15 +1,12 @@
 package dev.decant.server;
 
+import dev.decant.store.catalog.SitePermits;
 import dev.decant.operations.role.ClusterFounder;
 import dev.decant.operations.role.ServerRole;
-import dev.decant.protocol.lease.ServerRegistry;
 import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
-import dev.decant.protocol.support.PeriodicTask;
-import dev.decant.server.access.RateDivision;
 import dev.decant.server.access.ReservationSecrets;
-import dev.decant.server.access.SiteRates;
 import dev.decant.server.api.AuditRoutes;
 import dev.decant.server.api.BackgroundRoutes;
 import dev.decant.server.api.BackupRoutes;
@@ -52,7 +49,6 @@ final class ApiServer implements ProcessRole {
     private final SharedComponents components;
     private final ServerRole role;
     private final TokenShares shares;
-    private final PeriodicTask settlingRates;
 
     ApiServer(SharedComponents components) {
         this.components = components;
@@ -60,12 +56,7 @@ final class ApiServer implements ProcessRole {
         this.role = new ServerRole(
                 components.ports(), components.settings(), components.store(), aside("patcher"), components.buckets());
         Ports ports = components.ports();
-        SiteRates rates = new RateDivision(ports.loop(), ports.metadata())
-                .at(
-                        components.settings().name(),
-                        new ServerRegistry(ports, components.settings().limits()));
-        this.shares = new TokenShares(ports.loop(), new TopRoutes(role.usage()), rates);
-        this.settlingRates = new PeriodicTask(ports, () -> RateDivision.EVERY, shares::settleRates);
+        this.shares = new TokenShares(ports.loop(), new TopRoutes(role.usage()), new SitePermits(components.store())::draw);
         Gauge.builder("decant.cached.tables", role::cachedTables)
                 .description("Tables whose view this server holds")
                 .register(components.meters());
@@ -137,7 +128,6 @@ final class ApiServer implements ProcessRole {
 
     @Override
     public void start() {
-        settlingRates.start();
         role.start();
         components.nodes().routine().start();
     }
@@ -150,7 +140,6 @@ final class ApiServer implements ProcessRole {
     @Override
     public CompletableFuture<?> stop() {
         components.nodes().routine().stop();
-        settlingRates.stop();
         return role.stop();
     }
 }

@@ -8,7 +8,6 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
-import dev.decant.server.access.RateDivision;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.TokenShares;
 import dev.decant.server.monitoring.BackupGauges;
@@ -33,7 +32,6 @@ final class MoverProcess implements ProcessRole {
     private final PeriodicTask reporting;
     private final PeriodicTask watchingNodes;
     private final PeriodicTask watchingFeeds;
-    private final RateDivision rates;
     private final TokenShares shares;
     private boolean reachesCatalog;
     private Optional<List<SiteReports.Process>> justPublished = Optional.empty();
@@ -50,7 +48,6 @@ final class MoverProcess implements ProcessRole {
         backupGauges = new BackupGauges(components.meters());
         sites = components.settings().siteRegistry();
         reports = components.reports();
-        rates = new RateDivision(ports.loop(), ports.metadata());
         shares = new TokenShares(ports.loop(), new TokenShares.Ledger() {});
         gauges = new SiteGauges(ports.loop(), components.settings().site(), components.meters());
         reporting =
@@ -74,11 +71,9 @@ final class MoverProcess implements ProcessRole {
     private CompletableFuture<Void> report() {
         gauges.showMoves(role.longestAtEachStep());
         backupGauges.show(role.backupAges());
-        return CompletableFuture.allOf(
-                reports.processes()
+        return reports.processes()
                         .whenComplete((read, failure) -> reachesCatalog = failure == null)
-                        .thenCompose(this::publishUnlessQuiet),
-                rates.divide());
+                        .thenCompose(this::publishUnlessQuiet);
     }
 
     /** Each report is a write at every replica of the catalog. So a site that has no news leaves every second one out. */

@@ -47,10 +47,9 @@ public record OpsRoutes(
             call.require(Role.OPERATOR);
         }
         return parser.run(call.body().length, () -> BatchOp.parseAll(call))
-                .thenApply(ops -> {
+                .thenCompose(ops -> {
                     requireRoom(call, ops);
-                    call.expectOps(ops.size());
-                    return ops;
+                    return call.expectOps(ops.size()).thenApply(withinRate -> ops);
                 })
                 .thenCompose(ops -> imports.admit(
                                 call.grant().actor(),

@@ -149,8 +149,8 @@ public final class ApiCall {
     }
 
     /** Takes a batch's ops from its token's rate before any is carried out, or refuses it. */
-    public void expectOps(int ops) {
-        exchange.confirmRate(ops);
+    public CompletableFuture<Void> expectOps(int ops) {
+        return exchange.confirmRate(ops);
     }
 
     /** A batch gets a 200 whatever becomes of its ops, so the metrics are told of each. Name its table if it succeeded. */

@@ -212,7 +212,10 @@ final class HttpExchange {
 
     private CompletableFuture<Reply> answer(ApiCall call) {
         route.requireRoomFor(received, target);
-        confirmRate(1);
+        return confirmRate(1).thenCompose(withinRate -> answerWithinRate(call));
+    }
+
+    private CompletableFuture<Reply> answerWithinRate(ApiCall call) {
         if (listener.routes().isKnown(route)) {
             UnsupportedInputCheck.refuse(route, target, head.headers(), call.body());
         }
@@ -221,10 +224,8 @@ final class HttpExchange {
                 : route.handler().answer(call);
     }
 
-    void confirmRate(long leastCost) {
-        if (use != null) {
-            use.confirm(leastCost);
-        }
+    CompletableFuture<Void> confirmRate(long leastCost) {
+        return use == null ? ResourceBudget.GRANTED : use.confirm(leastCost);
     }
 
     void countOp(int status, @Nullable String ofTable, long bytes) {

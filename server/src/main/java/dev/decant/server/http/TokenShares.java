@@ -1,19 +1,16 @@
 package dev.decant.server.http;
 
-import static java.util.Objects.requireNonNull;
 
+import dev.decant.store.catalog.PermitCounters;
+import dev.decant.store.call.PermitCalls.Drawn;
+import dev.decant.store.call.PermitCalls.Draw;
+import java.util.function.Function;
 import dev.decant.protocol.port.ProtocolLoop;
-import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Grant;
-import dev.decant.server.access.RateDivision;
-import dev.decant.server.access.SiteRates;
 import dev.decant.server.access.Tokens;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,16 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TokenShares {
     private static final int BYTES_A_UNIT = 4 << 10;
-    private static final int CLAIMS_AT_ONCE = 16;
 
     /** A token shares the server for so long after another's call on documents. */
     private static final Duration SHARED_FOR = Duration.ofSeconds(2);
-
-    private static final Duration SERVERS_COUNTED_FOR = Duration.ofMinutes(1);
-    private static final Duration SECOND_COUNT_AFTER = Duration.ofMillis(250);
-
-    /** A call waits so long for the catalog, and then goes by the part that this server has. */
-    private static final Duration PATIENCE = Duration.ofMillis(500);
 
     /** Hears of each call on documents once it is answered, and of each refusal. */
     public interface Ledger {
@@ -49,20 +39,15 @@ public final class TokenShares {
         /** What its scans and batches have cost lately. The next is taken to cost as much, until it has ended. */
         long usualCost = 1;
 
-        boolean wasAsking;
-
-        /** Its calls wait for this. */
-        CompletableFuture<Void> claim = ResourceBudget.GRANTED;
-
-        Account(ProtocolLoop loop, @Nullable Integer rate, int servers) {
-            window = new WorkWindow(loop);
-            allowance = rate == null ? null : new RateAllowance(rate, servers, loop.nanos());
+        Account(ProtocolLoop loop, @Nullable RateAllowance allowance) {
+            this.window = new WorkWindow(loop);
+            this.allowance = allowance;
         }
     }
 
     private final ProtocolLoop loop;
     private final Ledger ledger;
-    private final SiteRates site;
+    private final Function<Draw, CompletableFuture<Drawn>> counters;
 
     /** By actor, the least recently used first. */
     private final Map<String, Account> accounts = new LinkedHashMap<>(16, 0.75f, true);
@@ -70,83 +55,35 @@ public final class TokenShares {
     private @Nullable Account lastCaller;
     private long lastCallAt;
     private long sharedUntil;
-    private int servers = 1;
-    private long countedAt;
-    private @Nullable CompletableFuture<Void> firstCount;
 
+    /** For a process that shares its tokens' rates with no other. */
     public TokenShares(ProtocolLoop loop, Ledger ledger) {
-        this(loop, ledger, SiteRates.ALONE);
+        this(loop, ledger, new PermitCounters(loop)::draw);
     }
 
-    public TokenShares(ProtocolLoop loop, Ledger ledger, SiteRates site) {
+    /** @param counters the site's, which must not fail */
+    public TokenShares(ProtocolLoop loop, Ledger ledger, Function<Draw, CompletableFuture<Drawn>> counters) {
         this.loop = loop;
         this.ledger = ledger;
-        this.site = site;
+        this.counters = counters;
         this.sharedUntil = loop.nanos();
     }
 
-    /** Like {@link #admit}, but a token that has run out of this server's part is not refused before its site has been asked for more. */
-    CompletableFuture<Use> enter(Grant grant, Route.Lane lane) {
-        return (grant.rate() == null ? ResourceBudget.GRANTED : countServers()).thenCompose(counted -> {
-            Account account = accountOf(grant);
-            claimIfShort(grant.actor(), account);
-            return account.claim.thenApply(claimed -> admit(grant, lane));
-        });
-    }
-
-    private void claimIfShort(String actor, Account account) {
-        RateAllowance allowance = account.allowance;
-        if (allowance != null && allowance.beginClaim(loop.nanos())) {
-            account.claim = patiently(claim(actor, allowance));
-            // The first servers that a flood reaches find no other claim.
-            loop.after(SECOND_COUNT_AFTER, () -> {
-                if (allowance.isHalfSpent(loop.nanos())) {
-                    Async.detach(claim(actor, allowance));
-                }
-            });
-        }
-    }
-
-    private CompletableFuture<Void> claim(String actor, RateAllowance allowance) {
-        return site.claim(actor).thenAccept(claims -> allowance.shareWith(claims, loop.nanos()));
-    }
-
-    /** Only the first count is waited for. */
-    private CompletableFuture<Void> countServers() {
-        if (firstCount == null || loop.nanos() - countedAt > SERVERS_COUNTED_FOR.toNanos()) {
-            countedAt = loop.nanos();
-            CompletableFuture<Void> count = patiently(site.servers().thenAccept(all -> servers = all));
-            firstCount = firstCount == null ? count : firstCount;
-        }
-        return firstCount;
-    }
-
-    private CompletableFuture<Void> patiently(CompletableFuture<Void> call) {
-        return Async.bestEffort(call).applyToEither(Async.sleep(loop, PATIENCE), ended -> null);
-    }
-
     /** Refuses a token that is over its rate. */
-    Use admit(Grant grant, Route.Lane lane) {
+    CompletableFuture<Use> enter(Grant grant, Route.Lane lane) {
         Account account = accountOf(grant);
         long guess = lane == Route.Lane.MANY_DOCUMENTS ? account.usualCost : 1;
-        long wait = charge(account, guess);
-        if (wait > 0) {
-            ledger.token(grant.actor(), 0, 0, 1);
-            throw overRate(grant, wait);
-        }
-        return new Use(grant, account, lane, guess);
-    }
-
-    /** Gives 0, or takes nothing and gives the seconds to wait. */
-    private long charge(Account account, long cost) {
+        Use use = new Use(grant, account, lane, guess);
         if (account.allowance == null) {
-            return 0;
+            return CompletableFuture.completedFuture(use);
         }
-        long wait = account.allowance.secondsToWait(loop.nanos());
-        if (wait == 0) {
-            account.allowance.spend(cost);
-        }
-        return wait;
+        return account.allowance.take(guess).thenApply(wait -> {
+            if (wait > 0) {
+                ledger.token(grant.actor(), 0, 0, 1);
+                throw overRate(grant, wait);
+            }
+            return use;
+        });
     }
 
     private static Problem overRate(Grant grant, long wait) {
@@ -164,36 +101,10 @@ public final class TokenShares {
             if (accounts.size() > Tokens.MOST) {
                 accounts.remove(accounts.keySet().iterator().next());
             }
-            account = new Account(loop, grant.rate(), servers);
+            account = new Account(loop, grant.rate() == null ? null : new RateAllowance(loop, counters, grant.actor(), grant.rate()));
             accounts.put(grant.actor(), account);
         }
         return account;
-    }
-
-    /** Tells what the tokens with a rate have asked of this server, if any has, and takes its part of each rate. */
-    public CompletableFuture<Void> settleRates() {
-        Map<String, RateDivision.Demand> demands = new TreeMap<>();
-        Map<String, RateAllowance> allowances = new HashMap<>();
-        accounts.forEach((actor, account) -> {
-            if (account.allowance != null) {
-                RateDivision.Demand demand = account.allowance.takeDemand(loop.nanos());
-                if (demand.perSecond() > 0 || account.wasAsking) {
-                    demands.put(actor, demand);
-                    allowances.put(actor, account.allowance);
-                }
-                account.wasAsking = demand.perSecond() > 0;
-            }
-        });
-        return demands.isEmpty()
-                ? Async.done()
-                : site.exchange(demands)
-                        .thenCompose(caps -> Async.forEach(List.copyOf(demands.entrySet()), CLAIMS_AT_ONCE, it -> {
-                            RateAllowance allowance = requireNonNull(allowances.get(it.getKey()));
-                            return allowance.settle(
-                                            caps.get(it.getKey()), it.getValue().perSecond(), servers, loop.nanos())
-                                    ? claim(it.getKey(), allowance)
-                                    : Async.done();
-                        }));
     }
 
     private boolean sharesServer(Account caller) {
@@ -236,21 +147,18 @@ public final class TokenShares {
          *
          * @param leastCost as far as it is known
          */
-        void confirm(long leastCost) {
-            if (lane == Route.Lane.MANY_DOCUMENTS && account.allowance != null) {
-                long cost = Math.max(guess, leastCost);
-                account.allowance.spend(-guess);
-                claimIfShort(grant.actor(), account);
-                // It cannot wait here, so it borrows on the claim.
-                boolean borrows = !account.claim.isDone() && account.allowance.couldHaveMore();
-                account.allowance.spend(borrows ? cost : 0);
-                long wait = borrows ? 0 : charge(account, cost);
+        CompletableFuture<Void> confirm(long leastCost) {
+            if (lane != Route.Lane.MANY_DOCUMENTS || account.allowance == null) {
+                return ResourceBudget.GRANTED;
+            }
+            long cost = Math.max(guess, leastCost);
+            return account.allowance.retake(guess, cost).thenAccept(wait -> {
                 wasOverRate = wait > 0;
                 guess = wasOverRate ? 0 : cost;
                 if (wasOverRate) {
                     throw overRate(grant, wait);
                 }
-            }
+            });
         }
 
         boolean wasOverRate() {

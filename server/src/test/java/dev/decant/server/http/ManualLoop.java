@@ -1,5 +1,6 @@
 package dev.decant.server.http;
 
+import java.util.function.Predicate;
 import dev.decant.protocol.port.ProtocolLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,7 +10,9 @@ import java.util.random.RandomGenerator;
 
 /** A loop whose time passes only when a test says so. Every timer is then due. */
 final class ManualLoop implements ProtocolLoop {
-    private final List<Runnable> timers = new ArrayList<>();
+    private record Timer(long dueAt, Runnable task) {}
+
+    private final List<Timer> timers = new ArrayList<>();
     private long nanos;
 
     /** As work on the loop does, so no timer runs. */
@@ -19,9 +22,19 @@ final class ManualLoop implements ProtocolLoop {
 
     void pass(Duration time) {
         nanos += time.toNanos();
-        List<Runnable> due = List.copyOf(timers);
-        timers.clear();
-        due.forEach(Runnable::run);
+        runTimers(timer -> true);
+    }
+
+    /** Unlike {@link #pass}, it runs only the timers that are due. */
+    void tick() {
+        nanos += Duration.ofMillis(1).toNanos();
+        runTimers(timer -> timer.dueAt <= nanos);
+    }
+
+    private void runTimers(Predicate<Timer> isDue) {
+        List<Timer> due = timers.stream().filter(isDue).toList();
+        timers.removeIf(isDue);
+        due.forEach(timer -> timer.task.run());
     }
 
     @Override
@@ -36,7 +49,7 @@ final class ManualLoop implements ProtocolLoop {
 
     @Override
     public void after(Duration delay, Runnable task) {
-        timers.add(task);
+        timers.add(new Timer(nanos + delay.toNanos(), task));
     }
 
     @Override

@@ -1,19 +1,20 @@
 package dev.decant.server.http;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.decant.store.catalog.PermitCounters;
+import dev.decant.protocol.support.Async;
+import java.util.function.Supplier;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.server.access.Grant;
-import dev.decant.server.access.RateDivision;
 import dev.decant.server.access.Role;
-import dev.decant.server.access.SiteRates;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -40,80 +41,126 @@ class TokenSharesTest {
 
     @Test
     void aBatchsOpsAndAScansBytesLeaveADebt() {
-        TokenShares.Use batch = shares.admit(LIMITED, Route.Lane.MANY_DOCUMENTS);
+        TokenShares.Use batch = admit(LIMITED, Route.Lane.MANY_DOCUMENTS);
         IntStream.range(0, 300).forEach(op -> batch.countOp(null, 0));
         batch.end(200, null, 9000);
-        assertThatThrownBy(() -> shares.admit(LIMITED, Route.Lane.DOCUMENT))
+        assertThatThrownBy(() -> admit(LIMITED, Route.Lane.DOCUMENT))
+                .cause()
                 .isInstanceOfSatisfying(
                         Problem.class,
                         it -> assertThat(it.reply().headers().get("Retry-After"))
                                 .isEqualTo("3"));
 
         loop.pass(Duration.ofSeconds(3));
-        shares.admit(LIMITED, Route.Lane.MANY_DOCUMENTS).end(200, "t", 60 * 4096);
+        admit(LIMITED, Route.Lane.MANY_DOCUMENTS).end(200, "t", 60 * 4096);
         assertThat(served(LIMITED, 1000)).isEqualTo(40);
     }
 
     @Test
     void batchesThatCameInTogetherAreRefusedOnceOneHasSpentTheRate() {
-        List<TokenShares.Use> batches = Stream.generate(() -> shares.admit(LIMITED, Route.Lane.MANY_DOCUMENTS))
+        List<TokenShares.Use> batches = Stream.generate(() -> admit(LIMITED, Route.Lane.MANY_DOCUMENTS))
                 .limit(100)
                 .toList();
 
-        batches.get(0).confirm(1000);
+        batches.get(0).confirm(1000).join();
 
         for (TokenShares.Use late : batches.subList(1, 100)) {
-            assertThatThrownBy(() -> late.confirm(1000)).isInstanceOf(Problem.class);
+            assertThatThrownBy(() -> late.confirm(1000).join()).hasCauseInstanceOf(Problem.class);
             late.end(429, null, 0);
         }
         loop.pass(Duration.ofMillis(9500));
         assertThat(served(LIMITED, 1000)).isEqualTo(50);
     }
 
-    /** Expected to fail: each has saved up a second's worth, and knows nothing of the other's calls. */
     @Test
     void twoServersTogetherKeepToARateFromTheStart() {
         int served = new Site(2)
                 .all.stream().mapToInt(it -> served(it, LIMITED, 1000)).sum();
 
-        assertThat(served).isBetween(100, 200);
-        assumeTrue(served == 100, "expected to fail: the first burst is larger");
+        assertThat(served).isEqualTo(100);
     }
 
-    @Test
-    void aFloodOnManyServersGetsAboutTheRateWithoutAMover() {
-        Site site = new Site(20);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20, 150})
+    void aFloodGetsTheRateAndOneBurstOnAnyNumberOfServers(int servers) {
+        Site site = new Site(servers);
 
-        assertThat(site.flood(8) - site.savedUp()).isBetween(800, 1599);
+        assertThat(site.flood(8)).isBetween(860, 900);
         assertThat(site.flood(8)).isBetween(780, 820);
+        assertThat(site.draws).as("at most 30 a second from each").isLessThan(16 * 30 * servers);
     }
 
     @Test
-    void soDoesOneThatFindsTheCapOfAQuietToken() {
-        Site site = siteWithTheCapOfAQuietToken();
-
-        assertThat(site.flood(6) - site.savedUp()).isBetween(600, 1300);
-    }
-
-    @Test
-    void aQuietTokensFirstBurstAddsNothingToItsFlood() {
-        assumeTrue(
-                siteWithTheCapOfAQuietToken().flood(6) <= 1300,
-                "expected to fail: each server has saved up a second's worth");
-    }
-
-    private Site siteWithTheCapOfAQuietToken() {
+    void aQuietTokensFirstBurstAddsOnlyASecondToItsFlood() {
         Site site = new Site(20);
-        site.caps = Map.of("limited", 90.0);
         site.all.forEach(it -> served(it, LIMITED, 1));
         loop.pass(Duration.ofSeconds(2));
-        site.settle();
-        return site;
+
+        assertThat(site.flood(6)).isBetween(600, 700);
     }
 
     @Test
-    void aFloodGetsUnderTwiceTheRateWithItsFirstBurst() {
-        assumeTrue(new Site(20).flood(8) < 1600, "expected to fail: each server has saved up a second's worth");
+    void batchesOnManyServersLeaveOneDebt() {
+        List<TokenShares.Use> batches = new Site(20)
+                .all.stream()
+                        .map(it -> it.enter(LIMITED, Route.Lane.MANY_DOCUMENTS).join())
+                        .toList();
+
+        assertThat(batches.stream().map(it -> it.confirm(1000)))
+                .filteredOn(it -> !it.isCompletedExceptionally())
+                .hasSize(1);
+    }
+
+    @Test
+    void aBatchIsNotRefusedForTheDebtThatItsOwnEntryHasLeft() {
+        admit(LIMITED, Route.Lane.MANY_DOCUMENTS).end(200, "t", 1000 * 4096);
+        loop.pass(Duration.ofMinutes(1));
+        TokenShares.Use batch = admit(LIMITED, Route.Lane.MANY_DOCUMENTS);
+
+        assertThat(served(LIMITED, 1)).isZero();
+        assertThat(batch.confirm(1000)).isCompleted();
+    }
+
+    /** The counter's answers take up to 5 ms, and the client keeps to one server, or to all, for a while. */
+    @ParameterizedTest
+    @CsvSource({"5, 3", "100, 3", "100, 150", "20000, 3", "20000, 150"})
+    void aClientJustBelowItsRateIsNeverRefusedWhereverItGoes(int rate, int servers) {
+        Random random = new Random(1);
+        Site site = new Site(servers);
+        site.delay = () -> Duration.ofMillis(random.nextInt(6));
+        Grant steady = new Grant("steady", Role.READER, "", rate);
+        List<CompletableFuture<?>> answers = new ArrayList<>();
+        int server = 0;
+        for (int millis = 0; millis < 20_000; millis++) {
+            server = random.nextInt(millis < 10_000 ? 1_000 : 50) == 0 ? random.nextInt(servers + 1) : server;
+            while (answers.size() < 0.97 * rate * millis / 1000) {
+                answers.add(site.all
+                        .get(server == servers ? random.nextInt(servers) : server)
+                        .enter(steady, Route.Lane.DOCUMENT)
+                        .thenAccept(use -> use.end(200, "t", 100)));
+            }
+            loop.tick();
+        }
+        IntStream.range(0, 20).forEach(millis -> loop.tick());
+
+        assertThat(answers.stream().filter(it -> !it.isDone() || it.isCompletedExceptionally()).count())
+                .isZero();
+    }
+
+    @Test
+    void steadyRequestsDoNotWaitForTheCounter() {
+        Site site = new Site(1);
+        site.delay = () -> Duration.ofMillis(2);
+        Grant busy = new Grant("busy", Role.READER, "", 10_000);
+        int waited = 0;
+        for (int millis = 0; millis < 5_000; millis++) {
+            boolean isLetIn = site.all.get(0).enter(busy, Route.Lane.DOCUMENT).isDone();
+            waited += millis > 500 && !isLetIn ? 1 : 0;
+            loop.tick();
+        }
+
+        assertThat(waited).isZero();
+        assertThat(site.draws).isLessThan(100);
     }
 
     @Test
@@ -123,7 +170,6 @@ class TokenSharesTest {
         for (int burst = 0; burst < 12; burst++) {
             assertThat(served(site.all.get(burst % 3), LIMITED, 80)).isEqualTo(80);
             loop.pass(Duration.ofSeconds(3));
-            site.settle();
         }
     }
 
@@ -137,10 +183,7 @@ class TokenSharesTest {
             loop.pass(Duration.ofSeconds(1));
         }
 
-        assertThat(served).startsWith(85, 85, 85, 85);
-        assumeTrue(
-                served.stream().allMatch(it -> it == 85),
-                "expected to fail: the claim of the server that it has left still counts");
+        assertThat(served).containsOnly(85);
     }
 
     @Test
@@ -152,57 +195,22 @@ class TokenSharesTest {
         assertThat(served(one, LIMITED, 1000)).isEqualTo(50);
     }
 
-    @Test
-    void aServerKeepsToItsPartOfTheRateUntilTheTokenRests() {
-        Site site = new Site(1);
-        site.caps = Map.of("limited", 25.0);
-        TokenShares one = site.all.get(0);
-        served(one, LIMITED, 1000);
-        site.settle();
-        loop.pass(Duration.ofSeconds(2));
-        assertThat(served(one, LIMITED, 1000)).isEqualTo(50);
-
-        IntStream.range(0, 5).forEach(round -> site.settle());
-        loop.pass(Duration.ofSeconds(1));
-        assertThat(served(one, LIMITED, 1000)).isEqualTo(100);
-        assertThat(site.asked).extracting(RateDivision.Demand::perSecond).containsExactly(100.0, 100.0, 0.0);
-    }
-
     private final class Site {
         final List<TokenShares> all = new ArrayList<>();
-        final List<RateDivision.Demand> asked = new ArrayList<>();
-        final Set<SiteRates> claimants = new HashSet<>();
-        Map<String, Double> caps = Map.of();
+        final PermitCounters counters = new PermitCounters(loop);
+        Supplier<Duration> delay = () -> Duration.ZERO;
+        int draws;
 
         Site(int servers) {
             while (all.size() < servers) {
-                all.add(new TokenShares(loop, new TokenShares.Ledger() {}, new SiteRates() {
-                    @Override
-                    public CompletableFuture<Integer> servers() {
-                        return CompletableFuture.completedFuture(servers);
-                    }
-
-                    @Override
-                    public CompletableFuture<Integer> claim(String actor) {
-                        claimants.add(this);
-                        return CompletableFuture.completedFuture(claimants.size());
-                    }
-
-                    @Override
-                    public CompletableFuture<Map<String, Double>> exchange(Map<String, RateDivision.Demand> demands) {
-                        asked.addAll(demands.values());
-                        return CompletableFuture.completedFuture(caps);
-                    }
+                all.add(new TokenShares(loop, new TokenShares.Ledger() {}, draw -> {
+                    draws++;
+                    Duration trip = delay.get();
+                    return trip.isZero()
+                            ? counters.draw(draw)
+                            : counters.draw(draw).thenCombine(Async.sleep(loop, trip), (drawn, back) -> drawn);
                 }));
             }
-        }
-
-        int savedUp() {
-            return all.size() * 100;
-        }
-
-        void settle() {
-            all.forEach(it -> it.settleRates().join());
         }
 
         int flood(int seconds) {
@@ -210,9 +218,6 @@ class TokenSharesTest {
             for (int tenth = 1; tenth <= 10 * seconds; tenth++) {
                 served += all.stream().mapToInt(it -> served(it, LIMITED, 12)).sum();
                 loop.pass(Duration.ofMillis(100));
-                if (tenth % 20 == 0) {
-                    settle();
-                }
             }
             return served;
         }
@@ -240,11 +245,15 @@ class TokenSharesTest {
 
     private List<CompletableFuture<Void>> scans(int count) {
         IntStream.range(0, 4)
-                .forEach(n -> shares.admit(GREEDY, Route.Lane.MANY_DOCUMENTS).end(200, "t", PAGE_BYTES));
+                .forEach(n -> admit(GREEDY, Route.Lane.MANY_DOCUMENTS).end(200, "t", PAGE_BYTES));
         return Stream.generate(
-                        () -> shares.admit(GREEDY, Route.Lane.MANY_DOCUMENTS).awaitTurn())
+                        () -> admit(GREEDY, Route.Lane.MANY_DOCUMENTS).awaitTurn())
                 .limit(count)
                 .toList();
+    }
+
+    private TokenShares.Use admit(Grant grant, Route.Lane lane) {
+        return shares.enter(grant, lane).join();
     }
 
     /** How many of so many small requests are served at once. */

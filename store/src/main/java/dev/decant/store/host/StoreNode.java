@@ -1,5 +1,6 @@
 package dev.decant.store.host;
 
+import dev.decant.store.catalog.PermitCounters;
 import dev.decant.protocol.level.ClusterLevel;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Unavailable;
@@ -433,6 +434,9 @@ public final class StoreNode implements Network.Service {
         ports.loop().execute(calling::hurry);
         if (Group.hasLines(run.self().id().group())) {
             LineKeeper.serve(run, ports, store.limits());
+        }
+        if (Group.isOfBallots(run.self().id().group())) {
+            new PermitCounters(ports.loop()).serve(run.handlers());
         }
         if (run.self().id().group() == Group.CATALOG) {
             KeptViews.serve(run, ports, store.access().release().name());
