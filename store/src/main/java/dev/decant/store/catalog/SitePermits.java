@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.row.Key;
-import dev.decant.protocol.support.Async;
 import dev.decant.store.call.PermitCalls;
 import dev.decant.store.call.PermitCalls.Draw;
 import dev.decant.store.call.PermitCalls.Drawn;
@@ -28,7 +27,7 @@ public final class SitePermits {
     private final StoreClient store;
     private final PermitCounters own;
 
-    /** By node, since when. */
+    /** The nodes that have been late, and since when. */
     private final Map<String, Long> avoided = new HashMap<>();
 
     public SitePermits(StoreClient store) {
@@ -41,27 +40,38 @@ public final class SitePermits {
         if (!store.level().hasReached(FormatLevel.V6)) {
             return own.draw(draw);
         }
-        CompletableFuture<Optional<Holder>> keeper = keeperOf(draw.token()).exceptionally(unknown -> Optional.empty());
-        return keeper.thenCompose(
-                        found -> found.map(it -> ask(it, draw)).orElseGet(() -> completedFuture(Optional.empty())))
-                .applyToEither(Async.sleep(store.loop(), PATIENCE).thenApply(late -> Optional.empty()), first -> first)
-                .thenCompose(answer -> answer.map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> {
-                            keeper.getNow(Optional.empty())
-                                    .ifPresent(it -> avoided.put(
-                                            it.node().name(), store.loop().nanos()));
-                            return own.draw(draw);
-                        }));
+        return patiently(keepersOf(draw.token()), () -> {})
+                .thenCompose(keepers -> askInTurn(keepers.orElse(List.of()), draw));
     }
 
-    private CompletableFuture<Optional<Drawn>> ask(Holder keeper, Draw draw) {
-        return store.quorums()
-                .peers()
-                .call(keeper, PermitCalls.DRAW, draw, store.limits().callTimeout())
-                .handle((answer, failure) -> failure == null ? Optional.of(answer.body()) : Optional.empty());
+    /** A node that fails at once is asked again each time, so that all servers return to it together. */
+    private CompletableFuture<Drawn> askInTurn(List<Holder> keepers, Draw draw) {
+        if (keepers.isEmpty()) {
+            return own.draw(draw);
+        }
+        Holder first = keepers.get(0);
+        return patiently(
+                        store.quorums().peers().call(first, PermitCalls.DRAW, draw, store.limits().callTimeout()),
+                        () -> avoided.put(first.node().name(), store.loop().nanos()))
+                .thenCompose(answer -> answer.map(it -> completedFuture(it.body()))
+                        .orElseGet(() -> askInTurn(keepers.subList(1, keepers.size()), draw)));
     }
 
-    private CompletableFuture<Optional<Holder>> keeperOf(String token) {
+    /** Empty if the call fails or is late. */
+    private <T> CompletableFuture<Optional<T>> patiently(CompletableFuture<T> call, Runnable ifLate) {
+        CompletableFuture<Optional<T>> answer = call.thenApply(Optional::of).exceptionally(failed -> Optional.empty());
+        if (!answer.isDone()) {
+            store.loop().after(PATIENCE, () -> {
+                if (!answer.isDone()) {
+                    ifLate.run();
+                    answer.complete(Optional.empty());
+                }
+            });
+        }
+        return answer;
+    }
+
+    private CompletableFuture<List<Holder>> keepersOf(String token) {
         String site = store.access().site();
         avoided.values().removeIf(since -> store.loop().nanos() - since > AVOIDED_FOR.toNanos());
         return store.charters()
@@ -74,6 +84,6 @@ public final class SitePermits {
                 })
                 .thenApply(group -> group.candidatesIn(site).stream()
                         .filter(it -> !avoided.containsKey(it.node().name()))
-                        .findFirst());
+                        .toList());
     }
 }
