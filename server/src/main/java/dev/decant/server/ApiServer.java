@@ -1,6 +1,5 @@
 package dev.decant.server;
 
-import dev.decant.store.catalog.SitePermits;
 import dev.decant.operations.role.ClusterFounder;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.port.Aside;
@@ -37,6 +36,7 @@ import dev.decant.server.api.TokenRoutes;
 import dev.decant.server.api.TopRoutes;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.TokenShares;
+import dev.decant.store.catalog.SitePermits;
 import io.micrometer.core.instrument.Gauge;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
@@ -56,7 +56,8 @@ final class ApiServer implements ProcessRole {
         this.role = new ServerRole(
                 components.ports(), components.settings(), components.store(), aside("patcher"), components.buckets());
         Ports ports = components.ports();
-        this.shares = new TokenShares(ports.loop(), new TopRoutes(role.usage()), new SitePermits(components.store())::draw);
+        this.shares =
+                new TokenShares(ports.loop(), new TopRoutes(role.usage()), new SitePermits(components.store())::draw);
         Gauge.builder("decant.cached.tables", role::cachedTables)
                 .description("Tables whose view this server holds")
                 .register(components.meters());

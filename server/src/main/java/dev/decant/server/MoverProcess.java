@@ -72,8 +72,8 @@ final class MoverProcess implements ProcessRole {
         gauges.showMoves(role.longestAtEachStep());
         backupGauges.show(role.backupAges());
         return reports.processes()
-                        .whenComplete((read, failure) -> reachesCatalog = failure == null)
-                        .thenCompose(this::publishUnlessQuiet);
+                .whenComplete((read, failure) -> reachesCatalog = failure == null)
+                .thenCompose(this::publishUnlessQuiet);
     }
 
     /** Each report is a write at every replica of the catalog. So a site that has no news leaves every second one out. */

@@ -145,9 +145,9 @@ final class RateAllowance {
     private void draw(long handedOver, long needed, long wanted) {
         isDrawing = true;
         balance -= handedOver;
-        Async.detach(counter.apply(
-                        new Draw(token, rate, Math.max(0, handedOver), Math.max(0, -handedOver), needed, wanted))
-                .thenAccept(this::share));
+        Async.detach(
+                counter.apply(new Draw(token, rate, Math.max(0, handedOver), Math.max(0, -handedOver), needed, wanted))
+                        .thenAccept(this::share));
     }
 
     private void share(Drawn drawn) {

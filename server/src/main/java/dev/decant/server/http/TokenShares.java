@@ -1,17 +1,16 @@
 package dev.decant.server.http;
 
-
-import dev.decant.store.catalog.PermitCounters;
-import dev.decant.store.call.PermitCalls.Drawn;
-import dev.decant.store.call.PermitCalls.Draw;
-import java.util.function.Function;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.Tokens;
+import dev.decant.store.call.PermitCalls.Draw;
+import dev.decant.store.call.PermitCalls.Drawn;
+import dev.decant.store.catalog.PermitCounters;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +100,8 @@ public final class TokenShares {
             if (accounts.size() > Tokens.MOST) {
                 accounts.remove(accounts.keySet().iterator().next());
             }
-            account = new Account(loop, grant.rate() == null ? null : new RateAllowance(loop, counters, grant.actor(), grant.rate()));
+            account = new Account(
+                    loop, grant.rate() == null ? null : new RateAllowance(loop, counters, grant.actor(), grant.rate()));
             accounts.put(grant.actor(), account);
         }
         return account;

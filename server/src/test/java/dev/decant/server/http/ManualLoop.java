@@ -1,11 +1,11 @@
 package dev.decant.server.http;
 
-import java.util.function.Predicate;
 import dev.decant.protocol.port.ProtocolLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** A loop whose time passes only when a test says so. Every timer is then due. */

@@ -1,25 +1,25 @@
 package dev.decant.server.http;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.decant.store.catalog.PermitCounters;
-import dev.decant.protocol.support.Async;
-import java.util.function.Supplier;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
+import dev.decant.store.catalog.PermitCounters;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TokenSharesTest {
     private static final Grant GREEDY = new Grant("greedy", Role.READER, "");
@@ -143,7 +143,9 @@ class TokenSharesTest {
         }
         IntStream.range(0, 20).forEach(millis -> loop.tick());
 
-        assertThat(answers.stream().filter(it -> !it.isDone() || it.isCompletedExceptionally()).count())
+        assertThat(answers.stream()
+                        .filter(it -> !it.isDone() || it.isCompletedExceptionally())
+                        .count())
                 .isZero();
     }
 
@@ -246,8 +248,7 @@ class TokenSharesTest {
     private List<CompletableFuture<Void>> scans(int count) {
         IntStream.range(0, 4)
                 .forEach(n -> admit(GREEDY, Route.Lane.MANY_DOCUMENTS).end(200, "t", PAGE_BYTES));
-        return Stream.generate(
-                        () -> admit(GREEDY, Route.Lane.MANY_DOCUMENTS).awaitTurn())
+        return Stream.generate(() -> admit(GREEDY, Route.Lane.MANY_DOCUMENTS).awaitTurn())
                 .limit(count)
                 .toList();
     }

@@ -51,7 +51,13 @@ public final class SitePermits {
         }
         Holder first = keepers.get(0);
         return patiently(
-                        store.quorums().peers().call(first, PermitCalls.DRAW, draw, store.limits().callTimeout()),
+                        store.quorums()
+                                .peers()
+                                .call(
+                                        first,
+                                        PermitCalls.DRAW,
+                                        draw,
+                                        store.limits().callTimeout()),
                         () -> avoided.put(first.node().name(), store.loop().nanos()))
                 .thenCompose(answer -> answer.map(it -> completedFuture(it.body()))
                         .orElseGet(() -> askInTurn(keepers.subList(1, keepers.size()), draw)));

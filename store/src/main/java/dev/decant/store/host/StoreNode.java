@@ -1,6 +1,5 @@
 package dev.decant.store.host;
 
-import dev.decant.store.catalog.PermitCounters;
 import dev.decant.protocol.level.ClusterLevel;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Unavailable;
@@ -13,6 +12,7 @@ import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.Directory;
 import dev.decant.store.catalog.KeptViews;
 import dev.decant.store.catalog.LineKeeper;
+import dev.decant.store.catalog.PermitCounters;
 import dev.decant.store.catalog.StoreAccess;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Charter;
