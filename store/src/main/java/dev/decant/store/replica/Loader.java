@@ -34,9 +34,11 @@ final class Loader {
     private final Map<Optional<WorkPriority>, Line> lines = new LinkedHashMap<>();
     private final List<Rivals> watching = new ArrayList<>();
     private final FillsUnderWay fills;
+    private final SharedIngests ingests;
 
     Loader(Core core) {
         this.core = core;
+        this.ingests = new SharedIngests(core);
         this.fills = new FillsUnderWay(core.loop());
         this.workers = new LoadPace(core.workers());
     }
@@ -57,7 +59,7 @@ final class Loader {
     CompletableFuture<List<Row>> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace, Runnable onIngested) {
         return withRoom(parcel.heapBytes(), pace, () -> {
                     fills.hasLoaded(shard);
-                    return new ParcelLoad(core, workers, watching, shard, parcel, pace).run(onIngested);
+                    return new ParcelLoad(core, workers, ingests, watching, shard, parcel, pace).run(onIngested);
                 })
                 .thenCompose(left -> (left.isEmpty() ? Async.done() : load(List.of(new Piece(shard, left)), pace))
                         .thenApply(merged -> left));

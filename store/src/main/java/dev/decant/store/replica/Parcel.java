@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record Parcel(KeySpan span, List<Image> images, RowSum sum, boolean isReadBack) {
     private static final int ROWS = 0;
     private static final int CELLS = 1;
+    private static final int DEADLINES = 2;
     private static final int FETCHED_BYTES = 512 << 10;
 
     public long bytes() {
@@ -38,6 +39,10 @@ public record Parcel(KeySpan span, List<Image> images, RowSum sum, boolean isRea
         return images.stream()
                 .mapToLong(it -> it.isInHeap() ? it.bytes() : Math.min(it.bytes(), FETCHED_BYTES))
                 .sum();
+    }
+
+    boolean hasDeadlines() {
+        return images.get(DEADLINES).bytes() > 0;
     }
 
     public void close() {

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 final class ParcelLoad {
     private final Core core;
     private final LoadPace workers;
+    private final SharedIngests ingests;
     private final Rivals rivals;
     private final Shard shard;
     private final Parcel parcel;
@@ -31,12 +32,14 @@ final class ParcelLoad {
     ParcelLoad(
             Core core,
             LoadPace workers,
+            SharedIngests ingests,
             List<Rivals> watching,
             Shard shard,
             Parcel parcel,
             Optional<WorkPriority> pace) {
         this.core = core;
         this.workers = workers;
+        this.ingests = ingests;
         this.rivals = new Rivals(core, watching, Map.of(shard, parcel.span()));
         this.shard = shard;
         this.parcel = parcel;
@@ -118,8 +121,7 @@ final class ParcelLoad {
                                 FillStage.STAGING,
                                 () -> parcel.stage(shard, core.disk().images())))
                 .whenComplete((files, failure) -> clock.enter(FillStage.AWAITING_INGEST))
-                .thenCompose(files -> core.queue()
-                        .betweenSyncs(clock.entering(FillStage.INGESTING, () -> ingest(files)))
+                .thenCompose(files -> ingest(files)
                         .whenComplete((ingested, failure) -> {
                             if (failure == null ? ingested.isEmpty() : core.isOpen()) {
                                 files.forEach(Disk.StagedFile::discard);
@@ -133,10 +135,17 @@ final class ParcelLoad {
      */
     private CompletableFuture<Optional<DiskSnapshot>> ingest(List<Disk.StagedFile> files) {
         Layout.Span rows = Layout.spans(shard, parcel.span()).get(0);
-        return isSealed() || rivals.spoil(rows)
-                ? CompletableFuture.completedFuture(Optional.empty())
-                : rivals.ingest(files)
-                        .thenApply(ingested -> Optional.of(core.disk().snapshot()));
+        SharedIngests.Entrant entrant = new SharedIngests.Entrant(
+                rivals,
+                files,
+                () -> {
+                    clock.enter(FillStage.INGESTING);
+                    return !isSealed() && !rivals.spoil(rows);
+                },
+                new CompletableFuture<>());
+        // A file of deadlines spans its whole shard's. If it met a recent write, all files beside it would be written row by row.
+        ingests.add(entrant, pace.isEmpty() || parcel.hasDeadlines());
+        return entrant.done();
     }
 
     private boolean isSealed() {

@@ -71,15 +71,22 @@ final class Rivals {
 
     /** Between two syncs, in the same step as {@link #spoil}. */
     CompletableFuture<Void> ingest(List<Disk.StagedFile> files) {
-        CompletableFuture<Void> ingested = core.disk().ingest(files);
-        core.pending().deferReadsUntil(ingested);
-        return ingested.thenRun(() -> {
-            watching.stream().filter(this::overlaps).forEach(other -> other.isOvertaken = true);
-            core.state().withChangedDeadlines().addAll(spans.keySet());
-        });
+        return ingest(core, List.of(this), files);
     }
 
-    private boolean overlaps(Rivals other) {
+    /** The same for the files of several loads, of which none overlaps another. */
+    static CompletableFuture<Void> ingest(Core core, List<Rivals> loads, List<Disk.StagedFile> files) {
+        CompletableFuture<Void> ingested = core.disk().ingest(files);
+        core.pending().deferReadsUntil(ingested);
+        return ingested.thenRun(() -> loads.forEach(Rivals::hasIngested));
+    }
+
+    private void hasIngested() {
+        watching.stream().filter(this::overlaps).forEach(other -> other.isOvertaken = true);
+        core.state().withChangedDeadlines().addAll(spans.keySet());
+    }
+
+    boolean overlaps(Rivals other) {
         return spans.entrySet().stream().anyMatch(mine -> {
             KeySpan theirs = other.spans.get(mine.getKey());
             return theirs != null

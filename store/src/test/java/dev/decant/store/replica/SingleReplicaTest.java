@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import java.time.Duration;
 import static dev.decant.store.replica.TestGroup.SHARD;
 import static dev.decant.store.replica.TestGroup.SOON;
 import static java.time.Duration.ofSeconds;
@@ -184,6 +185,22 @@ class SingleReplicaTest {
         node.disk.hold.complete(null);
         loop.await(loaded);
         assertThat(node.disk.column(Disk.Column.ROWS)).isEmpty();
+    }
+
+    @Test
+    void parcelsThatWaitShareAnIngestUnlessTheyOverlap() {
+        List<Row> rows = group.rows("k", 24, 5).stream().sorted(Comparator.comparing(Row::key)).toList();
+        List<List<Row>> parts = IntStream.range(0, 12).mapToObj(it -> rows.subList(2 * it, 2 * it + 2)).toList();
+        node.disk.hold = new CompletableFuture<>();
+        CompletableFuture<List<List<Row>>> loaded = Async.map(
+                Stream.concat(parts.stream(), Stream.of(parts.get(7))).toList(),
+                it -> node.run().load(SHARD, parcelOf(node.run(), it), PACED, () -> {}));
+        loop.await(Async.sleep(node.disk.process, Duration.ofSeconds(1)));
+        node.disk.hold.complete(null);
+
+        assertThat(loop.await(loaded)).filteredOn(it -> !it.isEmpty()).containsExactly(parts.get(7));
+        assertThat(node.disk.ingests).isBetween(1, 3);
+        assertThat(rows).allMatch(it -> node.has(SHARD, it));
     }
 
     @Test
