@@ -76,6 +76,11 @@ public interface StoreLimits {
         return Duration.ofMillis(50);
     }
 
+    /** The same while a group lacks a voter. On a busy host the threads that a page wakes take longer than the page itself. */
+    default Duration urgentClonePageEvery() {
+        return Duration.ofMillis(2);
+    }
+
     /** How long one receiver may have a piece to itself, before the next gets it too. That is a few times as long as an ingest. */
     default Duration receiversTurn() {
         return Duration.ofMillis(25);

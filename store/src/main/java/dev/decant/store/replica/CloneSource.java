@@ -170,8 +170,9 @@ final class CloneSource {
         Asked last = session.lastRead;
         session.lastRead = new Asked(at, core.nanos());
         long took = last == null || isSamePlace(last.at, at) ? 0 : core.nanos() - last.nanos;
-        long growth =
-                Math.min(MOST_GROWTH, 1 + took / core.limits().clonePageEvery().toNanos());
+        Duration every =
+                at.isPaced() ? core.limits().clonePageEvery() : core.limits().urgentClonePageEvery();
+        long growth = Math.min(MOST_GROWTH, Math.max(1, took / every.toNanos()));
         return growth * Math.min(core.limits().pageBytes(), core.limits().partBytes());
     }
 

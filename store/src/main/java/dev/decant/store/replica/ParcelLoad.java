@@ -121,12 +121,11 @@ final class ParcelLoad {
                                 FillStage.STAGING,
                                 () -> parcel.stage(shard, core.disk().images())))
                 .whenComplete((files, failure) -> clock.enter(FillStage.AWAITING_INGEST))
-                .thenCompose(files -> ingest(files)
-                        .whenComplete((ingested, failure) -> {
-                            if (failure == null ? ingested.isEmpty() : core.isOpen()) {
-                                files.forEach(Disk.StagedFile::discard);
-                            }
-                        }));
+                .thenCompose(files -> ingest(files).whenComplete((ingested, failure) -> {
+                    if (failure == null ? ingested.isEmpty() : core.isOpen()) {
+                        files.forEach(Disk.StagedFile::discard);
+                    }
+                }));
     }
 
     /**
@@ -143,7 +142,8 @@ final class ParcelLoad {
                     return !isSealed() && !rivals.spoil(rows);
                 },
                 new CompletableFuture<>());
-        // A file of deadlines spans its whole shard's. If it met a recent write, all files beside it would be written row by row.
+        // A file of deadlines spans its whole shard's. If it met a recent write, all files beside it would be written
+        // row by row.
         ingests.add(entrant, pace.isEmpty() || parcel.hasDeadlines());
         return entrant.done();
     }

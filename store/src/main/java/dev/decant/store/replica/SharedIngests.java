@@ -52,8 +52,8 @@ final class SharedIngests {
         if (!isBusy && !waiting.isEmpty()) {
             isBusy = true;
             Async.detach(ingestInTurn(waiting)
-                    .thenCompose(took ->
-                            Async.sleep(core.loop(), Duration.ofNanos(Math.min(LONGEST_REST.toNanos(), TIMES_AS_LONG * took))))
+                    .thenCompose(took -> Async.sleep(
+                            core.loop(), Duration.ofNanos(Math.min(LONGEST_REST.toNanos(), TIMES_AS_LONG * took))))
                     .thenRun(() -> {
                         isBusy = false;
                         goOn();

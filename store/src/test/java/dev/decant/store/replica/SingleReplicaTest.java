@@ -1,6 +1,5 @@
 package dev.decant.store.replica;
 
-import java.time.Duration;
 import static dev.decant.store.replica.TestGroup.SHARD;
 import static dev.decant.store.replica.TestGroup.SOON;
 import static java.time.Duration.ofSeconds;
@@ -26,6 +25,7 @@ import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.FileImages;
 import dev.decant.store.replica.LocalReplica.Piece;
 import dev.decant.store.replica.TestGroup.Node;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -189,8 +189,12 @@ class SingleReplicaTest {
 
     @Test
     void parcelsThatWaitShareAnIngestUnlessTheyOverlap() {
-        List<Row> rows = group.rows("k", 24, 5).stream().sorted(Comparator.comparing(Row::key)).toList();
-        List<List<Row>> parts = IntStream.range(0, 12).mapToObj(it -> rows.subList(2 * it, 2 * it + 2)).toList();
+        List<Row> rows = group.rows("k", 24, 5).stream()
+                .sorted(Comparator.comparing(Row::key))
+                .toList();
+        List<List<Row>> parts = IntStream.range(0, 12)
+                .mapToObj(it -> rows.subList(2 * it, 2 * it + 2))
+                .toList();
         node.disk.hold = new CompletableFuture<>();
         CompletableFuture<List<List<Row>>> loaded = Async.map(
                 Stream.concat(parts.stream(), Stream.of(parts.get(7))).toList(),
