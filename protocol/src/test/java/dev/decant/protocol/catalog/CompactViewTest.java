@@ -62,7 +62,7 @@ class CompactViewTest {
         List<Fact.OfHome> claims = Stream.generate(() -> new Fact.OfHome(
                         1 + random.nextInt(9),
                         new HomeClaim(random.nextInt(9), "a"),
-                        Fact.OfHome.Stage.values()[random.nextInt(3)],
+                        List.of(Fact.OfHome.Stage.values()).get(random.nextInt(3)),
                         Orders.SITES.subList(0, random.nextInt(3))))
                 .limit(random.nextInt(3))
                 .toList();
