@@ -716,6 +716,7 @@ paths:
       tags: [Batches]
       operationId: listBatches
       summary: List batches
+      description: Those that are unfinished, and the last 1,000. An older one is still found by its name.
       x-role: reader
       responses:
         "200":

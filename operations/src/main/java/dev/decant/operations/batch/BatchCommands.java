@@ -27,6 +27,8 @@ import java.util.function.UnaryOperator;
 
 /** What operators do with batches, through any server. */
 public final class BatchCommands {
+    private static final int MOST_LISTED = 1000;
+
     private final Ports ports;
     private final Settings settings;
     private final Catalog catalog;
@@ -78,12 +80,12 @@ public final class BatchCommands {
         return known(name).thenApply(BatchCommands::asOne);
     }
 
-    /** The latest first. */
+    /** Those that are unfinished, and the last thousand. The latest first. */
     public CompletableFuture<List<MoveBatch>> list() {
         Comparator<MoveBatch> byAge =
                 Comparator.comparingLong(it -> it.header().origin().micros());
         return batchStore
-                .all()
+                .unfinishedAndLatest("", 0, MOST_LISTED)
                 .thenApply(all ->
                         all.stream().collect(toMap(it -> it.header().name(), it -> it, MoveBatch::plus, TreeMap::new)))
                 .thenApply(byName ->

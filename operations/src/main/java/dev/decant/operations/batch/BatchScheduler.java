@@ -38,6 +38,9 @@ import java.util.stream.Stream;
 public final class BatchScheduler implements BatchGate {
     private static final Duration CHECK_HOLDS = Duration.ofSeconds(3);
 
+    /** A move that waits asks again at each slow poll, so its batch is remembered for several of those. */
+    private static final int POLLS_REMEMBERED = 4;
+
     private final Ports ports;
     private final Settings settings;
     private final String run;
@@ -51,6 +54,9 @@ public final class BatchScheduler implements BatchGate {
 
     /** Every site's unfinished batches, by id, as last scanned. That finds those of a retired site, and of a lost list. */
     private final Map<String, MoveBatch> scanned = new TreeMap<>();
+
+    /** The batches that moves under way belong to, with when each was last asked about. Scans read no other that has finished. */
+    private final Map<String, Long> askedAt = new HashMap<>();
 
     /** Names, as last scanned. */
     private final Set<String> cancelled = new HashSet<>();
@@ -145,12 +151,12 @@ public final class BatchScheduler implements BatchGate {
 
     @Override
     public boolean isCancelled(Order order) {
-        return cancelled.contains(order.terms().batch());
+        return cancelled.contains(askAbout(order));
     }
 
     @Override
     public boolean isLeftBehind(OrderState move) {
-        return ended.contains(move.order().terms().batch())
+        return ended.contains(askAbout(move.order()))
                 && (!move.reached(Step.PROMOTED) || (move.pauses().isPausedByBatch() && move.step() != Step.PURGED));
     }
 
@@ -181,8 +187,18 @@ public final class BatchScheduler implements BatchGate {
                         : failure));
     }
 
+    private String askAbout(Order order) {
+        String name = order.terms().batch();
+        if (!name.isEmpty()) {
+            askedAt.put(name, ports.loop().nanos());
+        }
+        return name;
+    }
+
     private CompletableFuture<Void> scan() {
-        return batchStore.allPlans().thenAccept(plans -> {
+        long since = ports.loop().nanos() - POLLS_REMEMBERED * settings.limits().slowPoll().toNanos();
+        askedAt.values().removeIf(at -> at - since < 0);
+        return batchStore.scan(new HashSet<>(askedAt.keySet()), owns.test("batches")).thenAccept(plans -> {
             scanned.clear();
             plans.stream()
                     .filter(it -> !it.finished())

@@ -1,5 +1,9 @@
 package dev.decant.operations.batch;
 
+import dev.decant.protocol.level.FormatLevel;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.Set;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
 import dev.decant.operations.batch.MoveBatch.DesiredState;
@@ -58,6 +62,7 @@ final class BatchStore {
     private static final Duration ETA_FADES = Duration.ofSeconds(6);
     private static final double FRACTION_STAMPS = 1e9;
     private static final int LINES_PER_READ = 10;
+    private static final int NAMES_AT_ONCE = 64;
     private static final int PAGES_SETTLED_AT_ONCE = 8;
     private static final long REPORTS_PER_TURN = 1L << 24;
     private static final long ENDED_REPORTS = 1L << 47;
@@ -67,11 +72,13 @@ final class BatchStore {
     private final Ports ports;
     private final MetadataStore metadata;
     private final int pageLines;
+    private final BatchIndex index;
 
     BatchStore(Ports ports, Settings settings) {
         this.ports = ports;
         this.metadata = ports.metadata();
         this.pageLines = settings.limits().partitionPageLines();
+        this.index = new BatchIndex(metadata, pageLines);
     }
 
     /**
@@ -84,7 +91,9 @@ final class BatchStore {
                         pages(items.stream().map(BatchItem::toRow).toList()),
                         PAGES_SETTLED_AT_ONCE,
                         page -> metadata.settle(itemsOf(header), page.get(0).key(), page.size())))
-                .thenCompose(settled -> metadata.write(UNFINISHED, List.of(new MetadataRow(header.id(), 1, NOTHING))))
+                .thenCompose(settled -> index.enter(header, true))
+                .thenCompose(entered -> index.spread(header))
+                .thenCompose(spread -> metadata.write(UNFINISHED, List.of(new MetadataRow(header.id(), 1, NOTHING))))
                 .thenCompose(listed -> write(header.id() + HEADER, 1, header.toBytes()))
                 .thenCompose(opened -> Async.bestEffort(settle(header.name())));
     }
@@ -102,23 +111,78 @@ final class BatchStore {
 
     /** By a {@link Header#id}. */
     CompletableFuture<Optional<Plan>> findPlan(String id) {
-        return named(id.substring(0, id.indexOf(' ')), (from, limit) -> metadata.read(BATCHES, from, limit))
+        return named(nameIn(id), (from, limit) -> metadata.read(BATCHES, from, limit))
                 .thenApply(plans -> plans.stream()
                         .filter(it -> it.batch().header().id().equals(id))
                         .findFirst());
     }
 
-    CompletableFuture<List<MoveBatch>> all() {
-        return allPlans().thenApply(BatchStore::batches);
+    /** The unfinished ones, and the latest whose names begin so. Until the index is whole, it gives all. */
+    CompletableFuture<List<MoveBatch>> unfinishedAndLatest(String namePrefix, long sinceMicros, int most) {
+        return index.latest(namePrefix, sinceMicros, most)
+                .thenCompose(names -> index.open().thenCompose(open -> plansOf(open, names)))
+                .thenApply(BatchStore::batches);
     }
 
-    CompletableFuture<List<Plan>> allPlans() {
-        return MetadataReads.all(ports, BATCHES, pageLines).thenApply(BatchStore::plans);
+    /** For a mover, which also keeps the index: the unfinished plans, and those with these names. */
+    CompletableFuture<List<Plan>> scan(Set<String> names, boolean keepsIndex) {
+        return index.open()
+                .thenCompose(open -> plansOf(open, names)
+                        .thenCompose(plans -> (!keepsIndex
+                                        ? Async.done()
+                                        : Async.bestEffort(
+                                                open.isPresent() ? closeFinished(plans, open.get()) : enterAll()))
+                                .thenApply(kept -> plans)));
+    }
+
+    private CompletableFuture<List<Plan>> plansOf(Optional<Set<String>> open, Set<String> further) {
+        if (open.isEmpty()) {
+            return MetadataReads.all(ports, BATCHES, pageLines).thenApply(BatchStore::plans);
+        }
+        Set<String> names = new TreeSet<>(further);
+        open.get().forEach(id -> names.add(nameIn(id)));
+        Map<String, List<Plan>> found = new TreeMap<>();
+        return Async.forEach(
+                        List.copyOf(names),
+                        NAMES_AT_ONCE,
+                        name -> named(name, (from, limit) -> metadata.read(BATCHES, from, limit))
+                                .thenAccept(plans -> found.put(name, plans)))
+                .thenApply(read -> found.values().stream().flatMap(List::stream).toList());
+    }
+
+    /** Only once every site has the last report, as a site without it could no longer find the batch to finish it. */
+    private CompletableFuture<Void> closeFinished(List<Plan> plans, Set<String> open) {
+        return Async.forEach(
+                plans.stream()
+                        .filter(Plan::finished)
+                        .map(it -> it.batch().header())
+                        .filter(it -> open.contains(it.id()))
+                        .toList(),
+                NAMES_AT_ONCE,
+                header -> settle(header.name()).thenCompose(everywhere -> index.close(header)));
+    }
+
+    /** Not while a program of an earlier release can still apply a plan, which it would not enter. */
+    private CompletableFuture<Void> enterAll() {
+        if (!ports.level().hasReached(FormatLevel.V6)) {
+            return Async.done();
+        }
+        return MetadataReads.all((from, limit) -> metadata.settle(BATCHES, from, limit), pageLines)
+                .thenCompose(rows -> Async.forEach(
+                        plans(rows), NAMES_AT_ONCE, it -> index.enter(it.batch().header(), !it.finished())))
+                .thenCompose(entered -> index.spreadAll())
+                .thenCompose(spread -> index.markWhole());
+    }
+
+    private static String nameIn(String id) {
+        return id.substring(0, id.indexOf(' '));
     }
 
     CompletableFuture<Turn> takeTurn(Plan plan, String mover) {
         Turn turn = new Turn(plan.turn().map(Turn::number).orElse(0L) + 1, mover);
-        return write(plan.batch().header().id() + TURN, turn.number(), turn.toBytes())
+        // The failed write of an earlier release may have surfaced since the index was made.
+        return index.enter(plan.batch().header(), true)
+                .thenCompose(entered -> write(plan.batch().header().id() + TURN, turn.number(), turn.toBytes()))
                 .thenApply(written -> turn);
     }
 

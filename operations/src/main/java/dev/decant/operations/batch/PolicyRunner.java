@@ -135,9 +135,15 @@ public final class PolicyRunner {
                         : Async.done());
     }
 
-    /** The batches are read before the tables: a table that one has moved meanwhile is then seen where it is. */
+    /** The name comes first. A rival's batch is then either among those that the plan heeds, or has that very name. */
     private CompletableFuture<Outcome> plan(Policy policy, long now) {
-        return batchStore.all().thenCompose(all -> {
+        String prefix = BATCH_PREFIX + policy.name() + ".";
+        return freeNumber(prefix, 0, 1).thenCompose(number -> plan(policy, now, prefix, prefix + number));
+    }
+
+    /** The batches are read before the tables: a table that one has moved meanwhile is then seen where it is. */
+    private CompletableFuture<Outcome> plan(Policy policy, long now, String prefix, String name) {
+        return batchStore.unfinishedAndLatest(prefix, now - DAY_MICROS, Integer.MAX_VALUE).thenCompose(all -> {
             List<MoveBatch.Header> own = all.stream()
                     .map(MoveBatch::header)
                     .filter(it -> Policy.authorOf(it.origin()).equals(Optional.of(policy.name())))
@@ -148,7 +154,6 @@ public final class PolicyRunner {
                     .sum();
             long budget =
                     policy.maxBytesPerDay().map(it -> Math.max(0, it - spent)).orElse(Long.MAX_VALUE);
-            String name = nextName(policy, all);
             // A table that is too busy does not wait for its turn in another batch.
             boolean isUrgent = policy.goal().rate().isPresent();
             return awaitedBy(all.stream()
@@ -172,19 +177,19 @@ public final class PolicyRunner {
         });
     }
 
-    /** Two movers that make one run give it one name, by which they find out. */
-    private static String nextName(Policy policy, List<MoveBatch> all) {
-        String prefix = BATCH_PREFIX + policy.name() + ".";
-        return prefix
-                + (1
-                        + all.stream()
-                                .map(it -> it.header().name())
-                                .filter(it -> it.startsWith(prefix))
-                                .map(it -> it.substring(prefix.length()))
-                                .filter(it -> it.matches("[0-9]{1,15}"))
-                                .mapToLong(Long::parseLong)
-                                .max()
-                                .orElse(0));
+    /**
+     * The first number after those that a policy's batches have, by strides that double. Two movers that make one run give it one
+     * name, by which they find out.
+     *
+     * @param taken zero, or the number of some batch
+     */
+    private CompletableFuture<Long> freeNumber(String prefix, long taken, long stride) {
+        return batchStore.find(prefix + (taken + stride)).thenCompose(found -> {
+            if (!found.isEmpty()) {
+                return freeNumber(prefix, taken + stride, 2 * stride);
+            }
+            return stride == 1 ? CompletableFuture.completedFuture(taken + 1) : freeNumber(prefix, taken, 1);
+        });
     }
 
     private CompletableFuture<Set<String>> awaitedBy(List<MoveBatch> running) {
