@@ -1,5 +1,6 @@
 package dev.decant.mover.groups;
 
+import dev.decant.store.format.Ancestry;
 import dev.decant.mover.copy.FillAllowance;
 import dev.decant.mover.copy.PassRunner;
 import dev.decant.mover.groups.StorageOwners.Owner;
@@ -206,13 +207,17 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                 .reduce(LogVector.EMPTY, LogVector::raise);
         return replicas.marks()
                 .ofFilled(replicas.site(), shard)
-                .thenCompose(quorum -> greatest(quorum, Mark::whole).covers(given)
+                .thenCompose(quorum -> greatest(quorum, Copies::withDigest).covers(given)
                         ? CompletableFuture.completedFuture(true)
                         : replicas.marks()
                                 .covering(
                                         shard, logged, replicas.store().limits().callTimeout())
                                 .handle((later, failure) -> failure == null
-                                        && greatest(later, Mark::whole).covers(given)));
+                                        && greatest(later, Copies::withDigest).covers(given)));
+    }
+
+    private static Lineage withDigest(Mark mark) {
+        return mark.whole().raise(Ancestry.summaryOf(mark.shard()));
     }
 
     private static Lineage greatest(List<Answer<Mark>> quorum, Function<Mark, Lineage> part) {

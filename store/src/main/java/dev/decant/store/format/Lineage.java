@@ -1,5 +1,6 @@
 package dev.decant.store.format;
 
+import java.util.function.Predicate;
 import dev.decant.protocol.row.HashRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
  * is done with lineages is done hash by hash.
  *
  * <p>A shard's lineage is what fills have brought it. Its <em>mark</em> is that, raised by its replica's whole vector under
- * the shard's own storage.
+ * the shard's own storage. From format level 6, a fill hands on only the latest storages: see {@link Ancestry}.
  *
  * @param parts in the order of their storages' ids and then of their hashes, as few as can be, and none with an empty vector
  */
@@ -89,6 +90,11 @@ public record Lineage(@Tag(1) List<Part> parts) {
     public boolean descendsAs(Lineage other) {
         return other.parts.stream()
                 .noneMatch(part -> of(part.storage, part.range()).isEmpty());
+    }
+
+    /** Says nothing of other storages. */
+    public Lineage only(Predicate<String> storages) {
+        return new Lineage(parts.stream().filter(it -> storages.test(it.storage)).toList());
     }
 
     /** Says nothing of other hashes. */

@@ -1,5 +1,6 @@
 package dev.decant.store.transfer;
 
+import dev.decant.store.format.Ancestry;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.support.Async;
@@ -141,9 +142,13 @@ final class Carrier {
         Shard from = carry.from();
         Receipt receipt = receiptOf(carry, keeper);
         Lineage least = least(quorum);
-        Lineage kept = least.covers(receipt.keeperHad()) || !Safeguard.RECEIPT_CHECKED.holds()
+        Lineage own = quorum.stream()
+                .map(it -> Ancestry.summaryOf(it.body().shard()))
+                .reduce(Lineage::lower)
+                .orElseThrow();
+        Lineage kept = (least.covers(receipt.keeperHad()) || !Safeguard.RECEIPT_CHECKED.holds()
                 ? least.raise(receipt.carried())
-                : least;
+                : least).raise(own);
         HashRange shared = from.range().within(keeper.range());
         LogVector since = kept.of(from.storage(), shared);
         if (isAccountedFor(run.shard(from), shared, kept) && since.covers(run.lastLogged(from))) {
@@ -187,6 +192,7 @@ final class Carrier {
         return fills.originOf(shard)
                         .filter(origin -> kept.covers(origin.within(range)))
                         .isPresent()
+                || (!shard.table().isEmpty() && kept.covers(Ancestry.summaryOf(shard).within(range)))
                 || !Safeguard.CARRY_CHECKS_FILLS.holds();
     }
 

@@ -1,5 +1,7 @@
 package dev.decant.store.transfer;
 
+import dev.decant.protocol.level.FormatLevel;
+import dev.decant.store.format.Ancestry;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.Safeguard;
@@ -296,7 +298,9 @@ final class PieceReceiver {
 
     private CompletableFuture<Void> count(Verify verify, Verified soFar) {
         Shard shard = verify.shard();
-        soFar.add(verify.span(), verify.source().shard(), verify.lineage());
+        Shard source = verify.source().shard();
+        boolean mayForget = !source.equals(shard) && bench.quorums().level().hasReached(FormatLevel.V6);
+        soFar.add(verify.span(), source, mayForget ? Ancestry.handedOn(source, verify.lineage(), shard) : verify.lineage());
         Optional<Lineage> whole = soFar.lineageOf(shard);
         if (whole.isEmpty() || !verified.remove(shard, soFar)) {
             return Async.done();
