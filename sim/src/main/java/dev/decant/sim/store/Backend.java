@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public abstract class Backend {
     public static final String CATALOG = "catalog";
 
+    private long linesRead;
+
     private static final Duration SHORTEST_PAUSE = Duration.ofMillis(2);
 
     /** A call to a port takes about so many steps on real nodes, each of which may stall. */
@@ -199,6 +201,16 @@ public abstract class Backend {
 
     public void park(Runnable rest) {
         parked.add(rest);
+    }
+
+    public List<MetadataRow> noteRead(List<MetadataRow> lines) {
+        linesRead += lines.size();
+        return lines;
+    }
+
+    /** Of the catalog, by all servers and movers so far. */
+    public long linesRead() {
+        return linesRead;
     }
 
     public void sent(Call write) {

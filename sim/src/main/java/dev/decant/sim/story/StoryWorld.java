@@ -37,7 +37,7 @@ record StoryWorld(
         }
     }
 
-    private record NodeLimits(long logBytes, int leastFileBytes, int pageBytes) implements StoreLimits {}
+    private record NodeLimits(long logBytes, int leastFileBytes, int pageBytes, Duration logLasts) implements StoreLimits {}
 
     static StoryWorld of(long seed, StoryCommand deploy) {
 
@@ -79,7 +79,8 @@ record StoryWorld(
         NodeLimits limits = new NodeLimits(
                 deploy.number("log-bytes", Integer.MAX_VALUE),
                 deploy.number("file-bytes", StoreLimits.STANDARD.leastFileBytes()),
-                deploy.number("page-bytes", StoreLimits.STANDARD.pageBytes()));
+                deploy.number("page-bytes", StoreLimits.STANDARD.pageBytes()),
+ deploy.duration("log-lasts", StoreLimits.STANDARD.logLasts()));
         SimulatedStore.Shape usual = SimulatedStore.Shape.of(deploy.number("nodes", Group.FULL_SEATS), limits);
         Duration lease = deploy.duration("node-lease", usual.lease());
         return new World(

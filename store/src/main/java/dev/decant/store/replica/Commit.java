@@ -309,10 +309,11 @@ final class Commit {
 
     /** Drops a log's oldest chunk. */
     void trim(long log, long last, LogChunk chunk) {
+        // It may refuse, and a chunk must not go without its shard's record saying so.
+        ShardRecord old = shard(chunk.shard());
         batch.delete(Column.LOG, Layout.chunkKey(log, last))
                 .delete(Column.LOG, Layout.indexKey(chunk.shard(), log, last));
         logs.put(log, new Layout.LogState(log(log).position(), log(log).bytes() - weight(chunk)));
-        ShardRecord old = shard(chunk.shard());
         LogVector trimmed = old.trimmed().raise(LogVector.of(log, last));
         records.put(
                 old.shard(),
@@ -357,7 +358,7 @@ final class Commit {
 
     /** Whether it has an entry of any kind for such a shard. Only once it is finished. */
     boolean hasEntryOf(Predicate<ShardRecord> wanted) {
-        return appended.stream().anyMatch(it -> wanted.test(shard(it.chunk().shard())));
+        return appended.stream().anyMatch(it -> wanted.test(state.records().inMemory(it.chunk().shard())));
     }
 
     List<Key> loggedKeys() {

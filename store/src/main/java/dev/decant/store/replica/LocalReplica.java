@@ -50,13 +50,17 @@ public interface LocalReplica {
     /** The next position of the log that it writes. */
     LogVector unwritten();
 
+    /** It may refuse for a moment, if the shard is from before the {@link Horizon}. */
     ShardRecord shard(Shard shard);
 
     /** All that it has heard of and not purged, in order. */
     List<ShardRecord> shards();
 
-    /** Those that are wanted, purged or not, in order. */
+    /** Those that are wanted, in order. It may leave out those that were purged long ago. */
     List<ShardRecord> shards(Predicate<ShardRecord> wanted);
+
+    /** The same, with those too. */
+    CompletableFuture<List<ShardRecord>> shardsEver(Predicate<ShardRecord> wanted);
 
     /** The positions of the shard's last entries, trimmed or not. Nothing is logged for it beyond a vector that covers them. */
     LogVector lastLogged(Shard shard);

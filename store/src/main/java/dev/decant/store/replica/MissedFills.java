@@ -199,7 +199,7 @@ final class MissedFills {
     /** Whether a neighbour has been seen to have all that fills have brought to the shard here. */
     boolean isShared(Shard shard) {
         ShardRecord now = core.state().shard(shard);
-        ShardRecord then = shared.of(shard);
+        ShardRecord then = shared.inMemory(shard);
         return now.state() == ShardState.FILLED
                 && then.state() == ShardState.FILLED
                 && then.lineage().covers(now.lineage());

@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import dev.decant.store.format.ShardRecord;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
@@ -88,7 +89,11 @@ final class OwnRemains {
 
     private CompletableFuture<Void> takeBack(RemainsSnapshot folder, Optional<Announce> join) {
         isTaking = true;
-        Set<Shard> shards = new TreeSet<>(folder.shardsAmong(core.state().shards(it -> true)));
+        return OldRecords.all(core, any -> true).thenCompose(known -> takeBack(folder, join, known));
+    }
+
+    private CompletableFuture<Void> takeBack(RemainsSnapshot folder, Optional<Announce> join, List<ShardRecord> known) {
+        Set<Shard> shards = new TreeSet<>(folder.shardsAmong(known));
         shards.removeIf(it ->
                 taken.contains(new Taken(folder, it, Optional.empty())) || taken.contains(new Taken(folder, it, join)));
         return folder.remains()

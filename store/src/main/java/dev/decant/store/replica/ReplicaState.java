@@ -23,7 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** What the disk's STATE column says, in memory. Only a {@link Commit} changes it, and only once that is synced. */
+/** What the disk's STATE column says, in memory. Only a {@link Commit} changes what it says, and only once that is synced. */
 final class ReplicaState {
     private final long group;
     private final Set<Shard> withChangedDeadlines = new LinkedHashSet<>();
@@ -184,12 +184,21 @@ final class ReplicaState {
 
     void put(ShardRecord changed) {
 
-        fills.replace(shard(changed.shard()), changed);
+        fills.replace(records.inMemory(changed.shard()), changed);
         records = records.with(changed);
         trimmed = trimmed.raise(changed.trimmed());
         if (changed.state() == ShardState.PURGED) {
             lastLogged.remove(changed.shard());
         }
+    }
+
+    /** See {@link OldRecords}. */
+    void hide(List<ShardRecord> purged, Runnable recall) {
+        records = purged.isEmpty() ? records : records.hiding(purged, recall);
+    }
+
+    void recall(List<ShardRecord> purged) {
+        records = records.recalling(purged);
     }
 
     void putLastLogged(Shard shard, long log, long position) {

@@ -45,6 +45,7 @@ final class Run implements LocalReplica {
     private final Subscriptions subscriptions;
     private final StreamSender sender;
     private final LogTrimmer trimmer;
+    private final OldRecords oldRecords;
     private final Backstop backstop;
     private final OwnRemains remains;
     private final ForetoldRows foretold;
@@ -71,6 +72,7 @@ final class Run implements LocalReplica {
                 () -> new PeerCalls.Standing(
                         subscriptions.hears(), core.state().fills().total(), audience.isHere()));
         trimmer = new LogTrimmer(core);
+        oldRecords = new OldRecords(core);
         backstop = new Backstop(core, links, coverage);
         remains = new OwnRemains(core, follower);
         vote = new Vote(core, remains, () -> new Join(core, links, follower, fills, remains, this::voice));
@@ -105,6 +107,7 @@ final class Run implements LocalReplica {
 
     void start() {
         trimmer.start();
+        oldRecords.start();
         backstop.start();
         if (vote.isVoting()) {
             fills.copyAfterAKill();
@@ -221,6 +224,11 @@ final class Run implements LocalReplica {
     @Override
     public List<ShardRecord> shards(Predicate<ShardRecord> wanted) {
         return core.state().shards(wanted);
+    }
+
+    @Override
+    public CompletableFuture<List<ShardRecord>> shardsEver(Predicate<ShardRecord> wanted) {
+        return OldRecords.all(core, wanted);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import org.jspecify.annotations.Nullable;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import java.util.ArrayList;
@@ -16,12 +17,14 @@ import java.util.stream.Stream;
 final class ShardRecords {
     private static final int BUCKET_BITS = 8;
 
-    static final ShardRecords NONE = new ShardRecords(Collections.nCopies(1 << BUCKET_BITS, Map.of()), 0);
+    static final ShardRecords NONE = new ShardRecords(Collections.nCopies(1 << BUCKET_BITS, Map.of()), 0, Horizon.NONE);
 
     private final List<Map<Shard, ShardRecord>> buckets;
     private final int size;
+    private final Horizon horizon;
 
-    private ShardRecords(List<Map<Shard, ShardRecord>> buckets, int size) {
+    private ShardRecords(List<Map<Shard, ShardRecord>> buckets, int size, Horizon horizon) {
+        this.horizon = horizon;
         this.buckets = buckets;
         this.size = size;
     }
@@ -32,23 +35,70 @@ final class ShardRecords {
         boolean isNew = bucket.put(changed.shard(), changed) == null;
         List<Map<Shard, ShardRecord>> all = new ArrayList<>(buckets);
         all.set(at, bucket);
-        return new ShardRecords(all, isNew ? size + 1 : size);
+        return new ShardRecords(all, isNew ? size + 1 : size, horizon);
+    }
+
+    /** Without those records, unless they have changed. */
+    ShardRecords hiding(List<ShardRecord> purged, Runnable recall) {
+        List<Map<Shard, ShardRecord>> all = copy();
+        Horizon later = horizon;
+        for (ShardRecord record : purged) {
+            if (all.get(bucketOf(record.shard())).remove(record.shard(), record)) {
+                later = later.hiding(record, recall);
+            }
+        }
+        return of(all, later);
+    }
+
+    /** @param purged all that the disk has. What is in memory may be later */
+    ShardRecords recalling(List<ShardRecord> purged) {
+        List<Map<Shard, ShardRecord>> all = copy();
+        purged.forEach(it -> all.get(bucketOf(it.shard())).putIfAbsent(it.shard(), it));
+        return of(all, Horizon.NONE);
+    }
+
+    private List<Map<Shard, ShardRecord>> copy() {
+        return buckets.stream().<Map<Shard, ShardRecord>>map(HashMap::new).toList();
+    }
+
+    private static ShardRecords of(List<Map<Shard, ShardRecord>> buckets, Horizon horizon) {
+        return new ShardRecords(buckets, buckets.stream().mapToInt(Map::size).sum(), horizon);
+    }
+
+    Horizon horizon() {
+        return horizon;
     }
 
     int size() {
         return size;
     }
 
+    /** It refuses if only the disk can tell. */
     boolean knows(Shard shard) {
-        return buckets.get(bucketOf(shard)).containsKey(shard);
+        return find(shard) != null;
     }
 
+    /** It refuses if only the disk can tell. */
     ShardRecord of(Shard shard) {
+        ShardRecord known = find(shard);
+        return known == null ? ShardRecord.unknown(shard) : known;
+    }
+
+    /** For a caller to whom a shard that was purged long ago is the same as an unknown one. */
+    ShardRecord inMemory(Shard shard) {
         ShardRecord known = buckets.get(bucketOf(shard)).get(shard);
         return known == null ? ShardRecord.unknown(shard) : known;
     }
 
-    /** In no order. */
+    private @Nullable ShardRecord find(Shard shard) {
+        ShardRecord known = buckets.get(bucketOf(shard)).get(shard);
+        if (known == null) {
+            horizon.requireUnknown(shard);
+        }
+        return known;
+    }
+
+    /** Those in memory, in no order. */
     Stream<ShardRecord> all() {
         return buckets.stream().flatMap(it -> it.values().stream());
     }

@@ -83,12 +83,37 @@ final class Snapshot implements ReplicaSnapshot, LogView {
 
     @Override
     public List<ShardRecord> trimmedBeyond(LogVector since) {
-        return since.covers(trimmed)
-                ? List.of()
-                : records.all()
-                        .filter(it -> !since.covers(it.trimmed()))
+        Predicate<ShardRecord> isBeyond = it -> !since.covers(it.trimmed());
+        if (since.covers(trimmed)) {
+            return List.of();
+        }
+        return since.covers(records.horizon().trimmed())
+                ? records.all()
+                        .filter(isBeyond)
                         .sorted(Comparator.comparing(ShardRecord::shard))
-                        .toList();
+                        .toList()
+                : storedRecords(isBeyond);
+    }
+
+    /** From the disk, so also those that have left the memory. In order. */
+    List<ShardRecord> storedRecords(Predicate<ShardRecord> wanted) {
+        List<ShardRecord> found = new ArrayList<>();
+        snapshot.scan(
+                Disk.Column.STATE, new byte[] {Layout.SHARD_RECORD}, new byte[] {Layout.SHARD_RECORD + 1}, (key, value) -> {
+                    Optional.of(Tagged.decode(ShardRecord.class, value)).filter(wanted).ifPresent(found::add);
+                    return true;
+                });
+        found.sort(Comparator.comparing(ShardRecord::shard));
+        return found;
+    }
+
+    boolean hasEntriesOf(Shard shard) {
+        boolean[] has = {false};
+        snapshot.scan(Disk.Column.LOG, Layout.indexKey(shard, 0, 0), Layout.indexKey(shard, -1, -1), (key, nothing) -> {
+            has[0] = true;
+            return false;
+        });
+        return has[0];
     }
 
     @Override

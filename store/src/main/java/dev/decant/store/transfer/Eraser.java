@@ -1,5 +1,6 @@
 package dev.decant.store.transfer;
 
+import dev.decant.store.format.LogVector;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.KeySpan;
@@ -41,14 +42,12 @@ final class Eraser {
     }
 
     void serve(ErrandDesk desk) {
-        run.handlers().on(ErasureCalls.COPIES, (site, ask) -> CompletableFuture.completedFuture(copiesOf(ask.table())));
+        run.handlers().on(ErasureCalls.COPIES, (site, ask) -> copiesOf(ask.table()));
         run.handlers()
                 .on(
                         ErasureCalls.WIPED,
-                        (site, nothing) -> CompletableFuture.completedFuture(
-                                new ErasureCalls.AllWiped(run.shards(it -> it.wipedUpTo() != 0).stream()
-                                        .map(it -> new ErasureCalls.Wiped(it.shard(), it.wipedUpTo()))
-                                        .toList())));
+                        (site, nothing) -> run.shardsEver(it -> it.wipedUpTo() != 0).thenApply(wiped ->
+ new ErasureCalls.AllWiped(wiped.stream().map(it -> new ErasureCalls.Wiped(it.shard(), it.wipedUpTo())).toList())));
         new KeptElsewhere(bench).serve();
         if (!Group.hasLines(run.self().id().group())) {
             new MissedErasures(bench).start();
@@ -63,19 +62,15 @@ final class Eraser {
         desk.on(ErasureCalls.ERASE, (ask, wanted) -> eraseOnce(ask));
     }
 
-    private TransferCalls.Inventory copiesOf(String table) {
+    private CompletableFuture<TransferCalls.Inventory> copiesOf(String table) {
         if (!salvage.isDone()) {
             throw new Unavailable("it has yet to carry from its folders in aside/");
         }
-        List<TransferCalls.Held> held =
-                run
-                        .shards(it -> it.provenance()
-                                .map(known -> known.table().equals(table))
-                                .orElse(true))
-                        .stream()
+        LogVector vector = run.vector();
+        return run.shardsEver(it -> it.provenance().map(known -> known.table().equals(table)).orElse(true))
+                .thenApply(copies -> new TransferCalls.Inventory(vector, copies.stream()
                         .map(it -> TransferCalls.Held.of(it, run.lastLogged(it.shard())))
-                        .toList();
-        return new TransferCalls.Inventory(run.vector(), held, false);
+                        .toList(), false));
     }
 
     private CompletableFuture<Outcome> countMarkers(Erasure ask, BooleanSupplier wanted) {

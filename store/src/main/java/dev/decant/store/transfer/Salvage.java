@@ -246,8 +246,14 @@ final class Salvage {
     private CompletableFuture<Void> carryFrom(Folder from) {
         // The folder may have lost a shard's name and kept its rows. A replica that votes has its neighbours' records.
         boolean knowsAllShards = run.voice().voting() || isReplaced || !borrowed.isEmpty();
-        List<Shard> known = from.rows.shardsAmong(Stream.concat(run.shards(any -> true).stream(), borrowed.stream())
-                .toList());
+        return run.shardsEver(any -> true)
+                .thenCompose(own -> carryFrom(
+                        from,
+                        from.rows.shardsAmong(Stream.concat(own.stream(), borrowed.stream()).toList()),
+                        knowsAllShards));
+    }
+
+    private CompletableFuture<Void> carryFrom(Folder from, List<Shard> known, boolean knowsAllShards) {
         return Async.forEach(
                         known.stream()
                                 .filter(it -> !from.done.contains(it) && !from.unclaimed.contains(it))

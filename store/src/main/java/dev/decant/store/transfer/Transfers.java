@@ -241,6 +241,8 @@ public final class Transfers implements ShardCopier {
 
     private Inventory inventory(LocalReplica run, Set<Shard> unclaimed, AskInventory ask) {
         boolean isSameRun = ask.run() == run.voice().run();
+        // It refuses if one of their records has left the memory, as the list would then lack that shard.
+        unclaimed.forEach(run::shard);
         List<Held> held = run
                 .shards(it -> (it.state() != ShardState.PURGED || unclaimed.contains(it.shard()))
                         && (ask.after().isEmpty()
