@@ -1,5 +1,7 @@
 package dev.decant.sim;
 
+import dev.decant.protocol.port.Event;
+import java.util.ArrayList;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -77,11 +79,30 @@ class GrowthTest {
                 .max()
                 .orElseThrow();
 
-        assumeTrue(most < TIMES, "expected to fail: each move adds a storage");
+        assertThat(most).isLessThan(TIMES);
     }
 
     @Test
-    void aReplicaForgetsItsPurgedShards() {
+    void andNoMoveOrRollbackThenComparesItsCopiesInFull() {
+        List<Event> events = new ArrayList<>();
+        deployment.listen((machine, event, subject, detail) -> events.add(event));
+        moveOften();
+        String[] last = {""};
+        for (int shards : List.of(1, 16)) {
+            MoveRequest request = new MoveRequest(
+                    Optional.of("cold"), Optional.of(shards), Order.Terms.retaining(ofMinutes(2)), Optional.empty());
+            ask(role -> role.moves().start(TABLE, request, "test").thenAccept(it -> last[0] = it.id()));
+            put();
+        }
+        ask(role -> role.moves().cancel("t", last[0], true, "test"));
+        world.runFor(ofMinutes(5));
+
+        assertThat(events).contains(Event.STORAGE_PURGED).doesNotContain(Event.COMPARED_IN_FULL);
+    }
+
+    /** {@code YearOfMovesTest} shows that they leave the memory. */
+    @Test
+    void aReplicaKeepsItsPurgedShardsOnItsDisk() {
         moveOften();
         long purged = records()
                 .filter(it -> it.state() == ShardState.PURGED)
@@ -89,7 +110,7 @@ class GrowthTest {
                 .distinct()
                 .count();
 
-        assumeTrue(purged < TIMES, "expected to fail: only its record keeps a purged shard from taking late rows");
+        assertThat(purged).isEqualTo(TIMES);
     }
 
     @Test
@@ -131,7 +152,7 @@ class GrowthTest {
     }
 
     @Test
-    void theCatalogForgetsRefusedKeys() {
+    void theCatalogKeepsRefusedKeysAsAnotherTryMayArriveAtAnyTime() {
         Set<String> written = new TreeSet<>();
         world.backend().onStored(call -> {
             if (call.verb() == Call.Verb.WRITE && call.target() instanceof String name && name.startsWith("history#")) {
@@ -149,7 +170,7 @@ class GrowthTest {
         written.removeIf(it ->
                 world.backend().visible(0, MetadataPartition.everywhere(it)).isEmpty());
 
-        assumeTrue(written.isEmpty(), "expected to fail: another try may arrive at any time");
+        assertThat(written).hasSize(TIMES);
     }
 
     private void moveOften() {

@@ -23,6 +23,7 @@ final class HeapCensus {
     private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Deque<Found> rest = new ArrayDeque<>();
     private long logsInVectors;
+    private long logsInLineages;
 
     HeapCensus(Collection<?> roots) {
         roots.forEach(it -> add(it, "root"));
@@ -43,6 +44,10 @@ final class HeapCensus {
         return logsInVectors;
     }
 
+    long logsInLineages() {
+        return logsInLineages;
+    }
+
     private void add(Object object, String field) {
         if (object != null && seen.add(object)) {
             rest.add(new Found(object, field));
@@ -53,6 +58,7 @@ final class HeapCensus {
         Object object = found.object;
         if (object instanceof LogVector vector) {
             logsInVectors += vector.size();
+ logsInLineages += found.field.equals("Part.vector") ? vector.size() : 0;
         } else if (object instanceof Map<?, ?> map) {
             elements.merge(found.field, (long) map.size(), Long::sum);
             map.forEach((key, value) -> {

@@ -35,12 +35,12 @@ import org.junit.jupiter.api.Test;
  *
  * <p>A week lasts a minute here, and so does a log. Half of the tables move each week, where 5,000 moves among 70,000 tables move a
  * fourteenth, so these tables have the past of seven real years. Each node reboots every four weeks. Each count follows a rest of
- * fifteen minutes, as much is kept for ten. {@code -Dweeks=208} plays longer, and the output names what has grown.
+ * fifteen minutes, as much is kept for ten. The year has 56 weeks, so that both halves end with the tables in the same places. {@code -Dweeks=224} plays longer, and the output names what has grown.
  */
 @Tag("slow")
 class YearOfMovesTest {
     private static final Duration WEEK = ofSeconds(60);
-    private static final int WEEKS = Integer.getInteger("weeks", 52);
+    private static final int WEEKS = Integer.getInteger("weeks", 56);
     private static final List<String> TABLES =
             IntStream.range(0, 16).mapToObj(it -> "t" + it).toList();
 
@@ -49,6 +49,9 @@ class YearOfMovesTest {
 
     /** No collection may gain as much as one element for each batch. */
     private static final int MOST_NEW_ELEMENTS = WEEKS / 2 - 1;
+
+    /** Each has a fixed bound of its own, which so small a cluster does not reach in a year. The last four are a log's tail. */
+    private static final List<String> BOUNDED = List.of("BusyKeys.uses", "SentChunks.sent", "Witness.reached", "LogTail.havingRows", "LogTail.latest", "Kept.entries", "LogChunk.heads");
 
     /** Each is the mean of four weeks, or the state after them. */
     private record Count(
@@ -120,12 +123,12 @@ class YearOfMovesTest {
                 sums[1] / 4,
                 catalogBytes());
         System.out.printf(
-                ">> week %d: elements in nodes %d, movers %d, servers %d; logs in nodes' vectors %d; idle lines %d; a batch %d calls, %d ms%n>>   catalog %s%n",
+                ">> week %d: elements in nodes %d, movers %d, servers %d; logs in nodes' vectors %d, in lineages %d; idle lines %d; a batch %d calls, %d ms%n>>   catalog %s%n",
                 to,
                 count.nodes.elements(),
                 count.movers.elements(),
                 count.servers.elements(),
-                count.nodes.logsInVectors(),
+                count.nodes.logsInVectors(), count.nodes.logsInLineages(),
                 count.linesReadWhileIdle,
                 count.callsOfBatch,
                 count.millisOfBatch,
@@ -191,6 +194,11 @@ class YearOfMovesTest {
     }
 
     @Test
+    void soAreTheVectorsInTheirLineages() {
+        assertThat((double) whole.nodes.logsInLineages()).isPositive().isLessThan(LEVEL * half.nodes.logsInLineages());
+    }
+
+    @Test
     void moversMemoryIsLevel() {
         assertLevel(Count::movers);
     }
@@ -216,7 +224,7 @@ class YearOfMovesTest {
         List<String> grown = new ArrayList<>();
         of.apply(whole).elementsByField().forEach((field, now) -> {
             long then = before.getOrDefault(field, 0L);
-            if (now > then + MOST_NEW_ELEMENTS && now > LEVEL * then) {
+            if (!BOUNDED.contains(field) && now > then + MOST_NEW_ELEMENTS && now > LEVEL * then) {
                 grown.add(field + " from " + then + " to " + now);
             }
         });

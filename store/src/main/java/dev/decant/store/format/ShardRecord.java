@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param wipedUpTo the same, once the files have been rewritten. For ballots, any number that grows with each erasure
  * @param sealedAt for a shard that was filled and is sealed, the replica's vector just before
  * @param told what came with its first rows, if it was not filled then
+ * @param firstEra how many logs the replica's vector had when it first heard of the shard, or 0. It is noted from format level 6
  */
 public record ShardRecord(
         @Tag(1) Shard shard,
@@ -23,13 +24,17 @@ public record ShardRecord(
         @Tag(65) long wipedUpTo,
         @Tag(67) Optional<LogVector> sealedAt,
 
-        @Tag(75) Optional<Provenance> told) {
+        @Tag(75) Optional<Provenance> told, @Tag(80) long firstEra) {
     public ShardRecord(Shard shard, ShardState state, String table, Lineage lineage, LogVector trimmed) {
-        this(shard, state, table, lineage, trimmed, 0, 0, Optional.empty(), Optional.empty());
+        this(shard, state, table, lineage, trimmed, 0, 0, Optional.empty(), Optional.empty(), 0);
     }
 
     public static ShardRecord unknown(Shard shard) {
         return new ShardRecord(shard, ShardState.UNFILLED, "", Lineage.NONE, LogVector.EMPTY);
+    }
+
+    public static ShardRecord firstHeardOf(Shard shard, long era) {
+        return new ShardRecord(shard, ShardState.UNFILLED, "", Lineage.NONE, LogVector.EMPTY, 0, 0, Optional.empty(), Optional.empty(), era);
     }
 
     /** It only raises the two. */
@@ -43,12 +48,12 @@ public record ShardRecord(
                 Math.max(erased, erasedUpTo),
                 Math.max(wiped, wipedUpTo),
                 sealedAt,
-                told);
+                told, firstEra);
     }
 
     public ShardRecord with(Provenance known) {
         return new ShardRecord(
-                shard, state, table, lineage, trimmed, erasedUpTo, wipedUpTo, sealedAt, Optional.of(known));
+                shard, state, table, lineage, trimmed, erasedUpTo, wipedUpTo, sealedAt, Optional.of(known), firstEra);
     }
 
     /** Empty if it has only had rows from releases before 0.7.0, and no fill. */

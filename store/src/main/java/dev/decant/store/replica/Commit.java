@@ -43,6 +43,10 @@ final class Commit {
     private final ReplicaState state;
     private final PendingRows pending;
     private final int apartBytes;
+
+    /** Not while an earlier release may still open this disk, as that would let logs grow without noting their eras. */
+    private final boolean notesEras;
+
     private final DiskBatch batch = new DiskBatch();
     /** Each changed row as the disk has it. */
     private final Map<PendingRows.Slot, Optional<StoredRow>> before = new LinkedHashMap<>();
@@ -59,7 +63,8 @@ final class Commit {
     private Optional<Layout.BackstopCursor> backstop = Optional.empty();
     private long amendedBytes;
 
-    Commit(ReplicaState state, PendingRows pending, int apartBytes) {
+    Commit(ReplicaState state, PendingRows pending, int apartBytes, boolean notesEras) {
+        this.notesEras = notesEras;
         this.state = state;
         this.pending = pending;
         this.apartBytes = apartBytes;
@@ -156,7 +161,7 @@ final class Commit {
             if (shard.group() != state.group() || !Layout.isStorageId(shard.storage())) {
                 throw new Unavailable("its group can have no such shard: " + shard);
             }
-            records.put(shard, ShardRecord.unknown(shard));
+            records.put(shard, ShardRecord.firstHeardOf(shard, notesEras ? era() : 0));
         }
     }
 
@@ -164,7 +169,7 @@ final class Commit {
         ShardRecord old = shard(shard);
         if (old.state() == ShardState.UNFILLED && old.told().isEmpty()) {
             know(shard);
-            records.put(shard, old.with(provenance));
+            records.put(shard, shard(shard).with(provenance));
         }
     }
 
@@ -219,7 +224,8 @@ final class Commit {
                 old.erasedUpTo(),
                 old.wipedUpTo(),
                 sealedAt,
-                old.told().filter(it -> next != ShardState.PURGED));
+                old.told().filter(it -> next != ShardState.PURGED),
+ shard(old.shard()).firstEra());
         if (!changed.equals(old)) {
             records.put(old.shard(), changed);
         }
@@ -326,7 +332,7 @@ final class Commit {
                         old.erasedUpTo(),
                         old.wipedUpTo(),
                         old.sealedAt(),
-                        old.told()));
+                        old.told(), old.firstEra()));
     }
 
     /** About a chunk's bytes with its keys. A log's sum of these is stored, so this must never change. */
@@ -336,6 +342,10 @@ final class Commit {
             bytes += 40 + head.key().text().length();
         }
         return bytes;
+    }
+
+    private long era() {
+        return state.vector().size();
     }
 
     private Layout.LogState log(long log) {
@@ -380,6 +390,10 @@ final class Commit {
         lastLogged.forEach((shard, last) ->
                 batch.put(Column.STATE, Layout.lastLoggedKey(shard, terms.log()), Layout.number(last)));
         records.forEach((shard, record) -> batch.put(Column.STATE, Layout.recordKey(shard), Tagged.encode(record)));
+        logs.replaceAll((log, changed) -> new Layout.LogState(
+                changed.position(),
+                changed.bytes(),
+                changed.position() > state.vector().at(log) ? era() : state.eras().of(log)));
         logs.forEach((log, changed) -> batch.put(Column.STATE, Layout.logStateKey(log), Tagged.encode(changed)));
         if (!terms.equals(state.terms())) {
             batch.put(Column.STATE, Layout.termsKey(), Tagged.encode(terms));

@@ -1,6 +1,5 @@
 package dev.decant.store.replica;
 
-import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.format.LogVector;
@@ -34,7 +33,7 @@ record Horizon(long millis, LogVector trimmed, Runnable recall) {
 
     /** For a shard that has no record in memory. To call it unknown while it is purged would let its rows come back. */
     void requireUnknown(Shard shard) {
-        if (hidesAny() && millisOf(shard) <= millis && Safeguard.OLD_RECORDS_RECALLED.holds()) {
+        if (hidesAny() && millisOf(shard) <= millis) {
             recall.run();
             throw new Unavailable("it is reading its records of old copies");
         }

@@ -105,8 +105,13 @@ final class Layout {
     /**
      * @param position the vector's
      * @param bytes of the log's chunks on this disk
+     * @param era that in which the position last rose. See {@link LogEras}
      */
-    record LogState(@Tag(1) long position, @Tag(2) long bytes) {}
+    record LogState(@Tag(1) long position, @Tag(2) long bytes, @Tag(80) long era) {
+        LogState(long position, long bytes) {
+            this(position, bytes, 0);
+        }
+    }
 
     /** @param next absent once the shard is done */
     record BackstopCursor(@Tag(1) Shard shard, @Tag(2) Optional<Key> next) {}

@@ -40,7 +40,10 @@ final class LogAnswers {
             return await(await);
         });
         handlers.on(LogCalls.LOGGED_ROWS, (site, read) -> core.read(snapshot -> rows(snapshot, read)));
-        handlers.on(LogCalls.WATCH, (site, watch) -> watch(watch));
+        handlers.on(LogCalls.WATCH, (site, watch) -> {
+ audience.waitsHere();
+ return watch(watch);
+ });
         handlers.on(LogCalls.TWINS, (site, ask) -> core.read(snapshot -> new TwinFinder(snapshot, ask).find()));
         core.queue().afterEachSync(commit -> wake(waiter -> waiter.isNews.test(commit)));
     }

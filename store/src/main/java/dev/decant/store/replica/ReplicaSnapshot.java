@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import dev.decant.store.format.Lineage;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
@@ -79,6 +80,11 @@ public interface ReplicaSnapshot extends AutoCloseable {
     LogVector vector();
 
     ShardRecord shard(Shard shard);
+
+    /** The shard's mark. It may leave out logs that have none of the shard's entries. */
+    default Lineage markForFill(Shard shard) {
+        return shard(shard).mark(vector());
+    }
 
     Optional<Row> get(Shard shard, Key key);
 

@@ -33,6 +33,7 @@ final class ReplicaState {
     private ShardRecords records = ShardRecords.NONE;
     private Layout.Terms terms = Layout.Terms.NONE;
     private LogVector vector = LogVector.EMPTY;
+    private LogEras eras = LogEras.NONE;
     private LogVector trimmed = LogVector.EMPTY;
 
     private Optional<Layout.BackstopCursor> backstop = Optional.empty();
@@ -114,6 +115,10 @@ final class ReplicaState {
         return vector;
     }
 
+    LogEras eras() {
+        return eras;
+    }
+
     /** The last positions that the logs on this disk have dropped. */
     LogVector trimmed() {
         return trimmed;
@@ -175,6 +180,7 @@ final class ReplicaState {
 
     void put(long log, Layout.LogState changed) {
         vector = vector.raise(LogVector.of(log, changed.position()));
+        eras = eras.with(log, changed.era());
         if (changed.bytes() == 0) {
             logBytes.remove(log);
         } else {

@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import dev.decant.store.format.Lineage;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
@@ -32,6 +33,7 @@ final class Snapshot implements ReplicaSnapshot, LogView {
     private final RowView rows;
     private final LogVector vector;
     private final LogVector trimmed;
+    private final LogEras eras;
     private final List<Long> heldLogs;
     private final ShardRecords records;
 
@@ -40,6 +42,7 @@ final class Snapshot implements ReplicaSnapshot, LogView {
         rows = new RowView(snapshot, damaged);
         vector = state.vector();
         trimmed = state.trimmed();
+        eras = state.eras();
         heldLogs = state.heldLogs();
         records = state.records();
     }
@@ -49,6 +52,7 @@ final class Snapshot implements ReplicaSnapshot, LogView {
         rows = view;
         vector = same.vector;
         trimmed = same.trimmed;
+        eras = same.eras;
         heldLogs = same.heldLogs;
         records = same.records;
     }
@@ -105,6 +109,12 @@ final class Snapshot implements ReplicaSnapshot, LogView {
                 });
         found.sort(Comparator.comparing(ShardRecord::shard));
         return found;
+    }
+
+    @Override
+    public Lineage markForFill(Shard shard) {
+        ShardRecord record = shard(shard);
+        return record.mark(eras.concerning(record, vector));
     }
 
     boolean hasEntriesOf(Shard shard) {

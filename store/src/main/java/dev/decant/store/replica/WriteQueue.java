@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.support.Async;
@@ -391,7 +392,7 @@ final class WriteQueue {
             turnsOwed = Math.max(0, turnsOwed - 1);
             return Async.bestEffort(betweenSyncs.remove().get());
         }
-        Commit commit = new Commit(state, pending, context.limits().apartBytes());
+        Commit commit = new Commit(state, pending, context.limits().apartBytes(), context.quorums().level().hasReached(FormatLevel.V6));
         List<Change> taken = new ArrayList<>();
         long page = context.limits().pageBytes();
         long ofClients = take(Kind.CLIENT, page, commit, taken);

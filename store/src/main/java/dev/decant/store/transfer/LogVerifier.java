@@ -152,7 +152,7 @@ final class LogVerifier {
                 send.to().shard(),
                 new Source(bench.run().self(), run, send.from(), shard.table(), Optional.empty()),
                 List.of(),
-                shard.mark(snapshot.vector()),
+                snapshot.markForFill(send.from()),
                 send.pace(),
                 taken.from(),
                 taken.to(),

@@ -130,7 +130,7 @@ record PieceReader(Workbench bench) {
             return true;
         });
         ShardRecord shard = snapshot.shard(send.from());
-        Lineage lineage = lineageAt(snapshot.vector(), snapshot, send);
+        Lineage lineage = send.from().equals(send.to().shard()) ? shard.lineage() : snapshot.markForFill(send.from());
         Source source = new Source(bench.run().self(), run, send.from(), shard.table(), send.sieve());
         return new Digests(
                 new Verify(

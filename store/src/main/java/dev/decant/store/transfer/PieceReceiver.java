@@ -305,7 +305,10 @@ final class PieceReceiver {
         if (whole.isEmpty() || !verified.remove(shard, soFar)) {
             return Async.done();
         }
-        return run.markFilled(shard, verify.source().table(), whole.get()).thenRun(() -> pieces.remove(shard));
+        return run.markFilled(shard, verify.source().table(), whole.get()).thenRun(() -> {
+ pieces.remove(shard);
+ origins.remove(shard);
+ });
     }
 
     private CompletableFuture<Void> mend(Verify verify, Suspects suspects, BooleanSupplier wanted) {
