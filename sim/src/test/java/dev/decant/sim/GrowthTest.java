@@ -1,5 +1,6 @@
 package dev.decant.sim;
 
+import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.port.Event;
 import java.util.ArrayList;
 import static java.time.Duration.ofMinutes;
@@ -136,9 +137,9 @@ class GrowthTest {
         moveOften();
 
         assertThat(world.backend().visible(0, CatalogIndexes.OPEN_ORDERS)).isEmpty();
-        assumeTrue(
-                world.backend().factsOf("t", 0).orders().count() < TIMES,
-                "expected to fail: nothing is pruned above the order that keeps its reservations expired");
+        TableFacts facts = world.backend().factsOf("t", 0);
+        assertThat(facts.orders()).hasSize(2);
+        assertThat(facts.viewIn("east").markers().expired()).isEqualTo(move.order().markerFloor());
     }
 
     private MoveStatus collectionThatStaysAtCreated() {

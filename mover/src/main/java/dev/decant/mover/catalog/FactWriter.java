@@ -117,7 +117,17 @@ public final class FactWriter implements FactRecorder {
                 .map(kept -> file(facts, own.get().below(kept).stream(), sites)
                         .thenCompose(filed -> catalog.prune(facts.table(), kept)))
                 .orElse(Async.done())
+                .thenCompose(pruned -> pruneAboveCollection(facts, own.get(), sites))
                 .thenCompose(pruned -> forgetBefore(rank.incarnation(), facts, sites));
+    }
+
+    private CompletableFuture<Void> pruneAboveCollection(TableFacts facts, TableIncarnation own, List<String> sites) {
+        List<OrderState> past = own.prunableAboveCollection(sites);
+        return past.isEmpty()
+                ? Async.done()
+                : file(facts, Stream.of(new TableIncarnation(past)), sites)
+                        .thenCompose(filed -> catalog.pruneAbove(
+                                facts.table(), own.keptCollection().orElseThrow(), past.get(0).rank()));
     }
 
     private CompletableFuture<Void> prune(TableFacts facts, List<OrderState> idle, List<String> sites) {

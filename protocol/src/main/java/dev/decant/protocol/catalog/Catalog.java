@@ -92,6 +92,11 @@ public final class Catalog {
         return erase(table, lowest.key(), highest.key() + '~');
     }
 
+    /** The same without the lower one. Each such erasure then hides the one before, so that they do not pile up in their turn. */
+    public CompletableFuture<Void> pruneAbove(String table, OrderRank kept, OrderRank highest) {
+        return erase(table, kept.key() + '~', highest.key() + '~');
+    }
+
     /** Erases the incarnations before this one, all of which must be purged in every site. */
     public CompletableFuture<Void> forget(String table, int before) {
         return record(table, List.of(new Fact.Forgotten(before)))
