@@ -1,8 +1,5 @@
 package dev.decant.sim;
 
-import dev.decant.protocol.catalog.TableFacts;
-import dev.decant.protocol.port.Event;
-import java.util.ArrayList;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,7 +14,9 @@ import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.row.Key;
 import dev.decant.sim.nodes.Member;
@@ -30,6 +29,7 @@ import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -139,7 +139,8 @@ class GrowthTest {
         assertThat(world.backend().visible(0, CatalogIndexes.OPEN_ORDERS)).isEmpty();
         TableFacts facts = world.backend().factsOf("t", 0);
         assertThat(facts.orders()).hasSize(2);
-        assertThat(facts.viewIn("east").markers().expired()).isEqualTo(move.order().markerFloor());
+        assertThat(facts.viewIn("east").markers().expired())
+                .isEqualTo(move.order().markerFloor());
     }
 
     private MoveStatus collectionThatStaysAtCreated() {

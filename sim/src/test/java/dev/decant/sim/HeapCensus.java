@@ -58,7 +58,7 @@ final class HeapCensus {
         Object object = found.object;
         if (object instanceof LogVector vector) {
             logsInVectors += vector.size();
- logsInLineages += found.field.equals("Part.vector") ? vector.size() : 0;
+            logsInLineages += found.field.equals("Part.vector") ? vector.size() : 0;
         } else if (object instanceof Map<?, ?> map) {
             elements.merge(found.field, (long) map.size(), Long::sum);
             map.forEach((key, value) -> {
@@ -90,7 +90,9 @@ final class HeapCensus {
             if (!Modifier.isStatic(field.getModifiers()) && !field.getType().isPrimitive()) {
                 field.setAccessible(true);
                 try {
-                    add(field.get(object), type.getSimpleName().replaceAll("\\$\\$Lambda.*", "") + "." + field.getName());
+                    add(
+                            field.get(object),
+                            type.getSimpleName().replaceAll("\\$\\$Lambda.*", "") + "." + field.getName());
                 } catch (IllegalAccessException e) {
                     throw new AssertionError(e);
                 }

@@ -51,7 +51,14 @@ class YearOfMovesTest {
     private static final int MOST_NEW_ELEMENTS = WEEKS / 2 - 1;
 
     /** Each has a fixed bound of its own, which so small a cluster does not reach in a year. The last four are a log's tail. */
-    private static final List<String> BOUNDED = List.of("BusyKeys.uses", "SentChunks.sent", "Witness.reached", "LogTail.havingRows", "LogTail.latest", "Kept.entries", "LogChunk.heads");
+    private static final List<String> BOUNDED = List.of(
+            "BusyKeys.uses",
+            "SentChunks.sent",
+            "Witness.reached",
+            "LogTail.havingRows",
+            "LogTail.latest",
+            "Kept.entries",
+            "LogChunk.heads");
 
     /** Each is the mean of four weeks, or the state after them. */
     private record Count(
@@ -115,9 +122,13 @@ class YearOfMovesTest {
         }
         world.runFor(WEEK.multipliedBy(15));
         Count count = new Count(
-                new HeapCensus(world.nodes().nodes().stream().map(SimulatedNode::node).toList()),
-                new HeapCensus(deployment.movers().stream().map(SimulatedProcess::role).toList()),
-                new HeapCensus(deployment.servers().stream().map(SimulatedProcess::role).toList()),
+                new HeapCensus(
+                        world.nodes().nodes().stream().map(SimulatedNode::node).toList()),
+                new HeapCensus(
+                        deployment.movers().stream().map(SimulatedProcess::role).toList()),
+                new HeapCensus(deployment.servers().stream()
+                        .map(SimulatedProcess::role)
+                        .toList()),
                 linesReadInAMinute(),
                 sums[0] / 4,
                 sums[1] / 4,
@@ -128,7 +139,8 @@ class YearOfMovesTest {
                 count.nodes.elements(),
                 count.movers.elements(),
                 count.servers.elements(),
-                count.nodes.logsInVectors(), count.nodes.logsInLineages(),
+                count.nodes.logsInVectors(),
+                count.nodes.logsInLineages(),
                 count.linesReadWhileIdle,
                 count.callsOfBatch,
                 count.millisOfBatch,
@@ -144,7 +156,9 @@ class YearOfMovesTest {
         String name = "week" + week;
         String plan = moved.stream().map(it -> it + words + " retain=0s\n").collect(Collectors.joining());
         ask(role -> role.batches().apply(MovePlan.parse("batch " + name + "\n" + plan), "test"));
-        for (int looks = 0; ask(role -> role.batches().status(name)).progress().moves().purged() < moved.size(); looks++) {
+        for (int looks = 0;
+                ask(role -> role.batches().status(name)).progress().moves().purged() < moved.size();
+                looks++) {
             assertThat(looks).as("looks at batch %s", name).isLessThan(400);
             world.runFor(Duration.ofMillis(100));
         }

@@ -127,7 +127,9 @@ public final class FactWriter implements FactRecorder {
                 ? Async.done()
                 : file(facts, Stream.of(new TableIncarnation(past)), sites)
                         .thenCompose(filed -> catalog.pruneAbove(
-                                facts.table(), own.keptCollection().orElseThrow(), past.get(0).rank()));
+                                facts.table(),
+                                own.keptCollection().orElseThrow(),
+                                past.get(0).rank()));
     }
 
     private CompletableFuture<Void> prune(TableFacts facts, List<OrderState> idle, List<String> sites) {

@@ -1,6 +1,5 @@
 package dev.decant.mover.groups;
 
-import dev.decant.store.format.Ancestry;
 import dev.decant.mover.copy.FillAllowance;
 import dev.decant.mover.copy.PassRunner;
 import dev.decant.mover.groups.StorageOwners.Owner;
@@ -17,6 +16,7 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
+import dev.decant.store.format.Ancestry;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Lineage;

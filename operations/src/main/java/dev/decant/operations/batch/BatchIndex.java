@@ -32,7 +32,8 @@ record BatchIndex(MetadataStore metadata, int pageLines) {
     private static final byte[] NOTHING = {};
 
     CompletableFuture<Void> enter(Header header, boolean isOpen) {
-        String time = HexFormat.of().toHexDigits(Long.MAX_VALUE - Math.max(0, header.origin().micros()));
+        String time = HexFormat.of()
+                .toHexDigits(Long.MAX_VALUE - Math.max(0, header.origin().micros()));
         return CompletableFuture.allOf(
                 write(BY_TIME, time + header.name()), isOpen ? write(OPEN, header.id()) : Async.done());
     }

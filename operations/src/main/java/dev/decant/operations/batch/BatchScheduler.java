@@ -196,27 +196,30 @@ public final class BatchScheduler implements BatchGate {
     }
 
     private CompletableFuture<Void> scan() {
-        long since = ports.loop().nanos() - POLLS_REMEMBERED * settings.limits().slowPoll().toNanos();
+        long since = ports.loop().nanos()
+                - POLLS_REMEMBERED * settings.limits().slowPoll().toNanos();
         askedAt.values().removeIf(at -> at - since < 0);
-        return batchStore.scan(new HashSet<>(askedAt.keySet()), owns.test("batches")).thenAccept(plans -> {
-            scanned.clear();
-            plans.stream()
-                    .filter(it -> !it.finished())
-                    .forEach(it -> scanned.put(it.batch().header().id(), it.batch()));
-            cancelled.clear();
-            ended.clear();
-            plans.stream()
-                    .map(Plan::batch)
-                    .collect(toMap(it -> it.header().name(), it -> it, MoveBatch::plus))
-                    .forEach((name, batch) -> {
-                        if (batch.desired().isCancel()) {
-                            cancelled.add(name);
-                        }
-                        if (batch.hasEnded()) {
-                            ended.add(name);
-                        }
-                    });
-        });
+        return batchStore
+                .scan(new HashSet<>(askedAt.keySet()), owns.test("batches"))
+                .thenAccept(plans -> {
+                    scanned.clear();
+                    plans.stream()
+                            .filter(it -> !it.finished())
+                            .forEach(it -> scanned.put(it.batch().header().id(), it.batch()));
+                    cancelled.clear();
+                    ended.clear();
+                    plans.stream()
+                            .map(Plan::batch)
+                            .collect(toMap(it -> it.header().name(), it -> it, MoveBatch::plus))
+                            .forEach((name, batch) -> {
+                                if (batch.desired().isCancel()) {
+                                    cancelled.add(name);
+                                }
+                                if (batch.hasEnded()) {
+                                    ended.add(name);
+                                }
+                            });
+                });
     }
 
     private CompletableFuture<?> round(List<String> listed) {

@@ -1,14 +1,11 @@
 package dev.decant.operations.batch;
 
-import dev.decant.protocol.level.FormatLevel;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.Set;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
 import dev.decant.operations.batch.MoveBatch.DesiredState;
 import dev.decant.operations.batch.MoveBatch.Header;
 import dev.decant.operations.batch.MoveBatch.Progress;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
@@ -23,6 +20,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;

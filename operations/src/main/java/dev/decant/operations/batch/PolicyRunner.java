@@ -143,38 +143,42 @@ public final class PolicyRunner {
 
     /** The batches are read before the tables: a table that one has moved meanwhile is then seen where it is. */
     private CompletableFuture<Outcome> plan(Policy policy, long now, String prefix, String name) {
-        return batchStore.unfinishedAndLatest(prefix, now - DAY_MICROS, Integer.MAX_VALUE).thenCompose(all -> {
-            List<MoveBatch.Header> own = all.stream()
-                    .map(MoveBatch::header)
-                    .filter(it -> Policy.authorOf(it.origin()).equals(Optional.of(policy.name())))
-                    .toList();
-            long spent = own.stream()
-                    .filter(it -> now - it.origin().micros() < DAY_MICROS)
-                    .mapToLong(MoveBatch.Header::bytes)
-                    .sum();
-            long budget =
-                    policy.maxBytesPerDay().map(it -> Math.max(0, it - spent)).orElse(Long.MAX_VALUE);
-            // A table that is too busy does not wait for its turn in another batch.
-            boolean isUrgent = policy.goal().rate().isPresent();
-            return awaitedBy(all.stream()
-                            .filter(it -> !it.hasEnded() && (!isUrgent || own.contains(it.header())))
-                            .toList())
-                    .thenCombine(
-                            down(),
-                            (awaited, down) -> new PlanScope(
-                                    policy.goal().tablePrefix(),
-                                    budget,
-                                    policy.cooldown(),
-                                    policy.retain(),
-                                    awaited,
-                                    down))
-                    .thenCompose(scope -> planner.surveyor
-                            .fresh()
-                            .thenCompose(survey -> planner.aside.run(
-                                    Long.MAX_VALUE, () -> policy.goal().propose(new MoveAdvisor(survey, scope)))))
-                    .thenCompose(proposal ->
-                            apply(policy, proposal, MovePlan.parse(proposal.toText(name, Duration.ZERO)), budget));
-        });
+        return batchStore
+                .unfinishedAndLatest(prefix, now - DAY_MICROS, Integer.MAX_VALUE)
+                .thenCompose(all -> {
+                    List<MoveBatch.Header> own = all.stream()
+                            .map(MoveBatch::header)
+                            .filter(it -> Policy.authorOf(it.origin()).equals(Optional.of(policy.name())))
+                            .toList();
+                    long spent = own.stream()
+                            .filter(it -> now - it.origin().micros() < DAY_MICROS)
+                            .mapToLong(MoveBatch.Header::bytes)
+                            .sum();
+                    long budget = policy.maxBytesPerDay()
+                            .map(it -> Math.max(0, it - spent))
+                            .orElse(Long.MAX_VALUE);
+                    // A table that is too busy does not wait for its turn in another batch.
+                    boolean isUrgent = policy.goal().rate().isPresent();
+                    return awaitedBy(all.stream()
+                                    .filter(it -> !it.hasEnded() && (!isUrgent || own.contains(it.header())))
+                                    .toList())
+                            .thenCombine(
+                                    down(),
+                                    (awaited, down) -> new PlanScope(
+                                            policy.goal().tablePrefix(),
+                                            budget,
+                                            policy.cooldown(),
+                                            policy.retain(),
+                                            awaited,
+                                            down))
+                            .thenCompose(scope -> planner.surveyor
+                                    .fresh()
+                                    .thenCompose(survey -> planner.aside.run(
+                                            Long.MAX_VALUE,
+                                            () -> policy.goal().propose(new MoveAdvisor(survey, scope)))))
+                            .thenCompose(proposal -> apply(
+                                    policy, proposal, MovePlan.parse(proposal.toText(name, Duration.ZERO)), budget));
+                });
     }
 
     /**

@@ -58,7 +58,10 @@ record WatchedPorts(SimulatedStore store, Machine machine, SimulatedNetwork.Endp
 
     @Override
     public CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit) {
-        return play(Verb.READ, partition.name(), () -> real.metadata().read(partition, from, limit).thenApply(store::noteRead));
+        return play(
+                Verb.READ,
+                partition.name(),
+                () -> real.metadata().read(partition, from, limit).thenApply(store::noteRead));
     }
 
     @Override

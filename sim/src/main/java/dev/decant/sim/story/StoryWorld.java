@@ -37,7 +37,8 @@ record StoryWorld(
         }
     }
 
-    private record NodeLimits(long logBytes, int leastFileBytes, int pageBytes, Duration logLasts) implements StoreLimits {}
+    private record NodeLimits(long logBytes, int leastFileBytes, int pageBytes, Duration logLasts)
+            implements StoreLimits {}
 
     static StoryWorld of(long seed, StoryCommand deploy) {
 
@@ -80,7 +81,7 @@ record StoryWorld(
                 deploy.number("log-bytes", Integer.MAX_VALUE),
                 deploy.number("file-bytes", StoreLimits.STANDARD.leastFileBytes()),
                 deploy.number("page-bytes", StoreLimits.STANDARD.pageBytes()),
- deploy.duration("log-lasts", StoreLimits.STANDARD.logLasts()));
+                deploy.duration("log-lasts", StoreLimits.STANDARD.logLasts()));
         SimulatedStore.Shape usual = SimulatedStore.Shape.of(deploy.number("nodes", Group.FULL_SEATS), limits);
         Duration lease = deploy.duration("node-lease", usual.lease());
         return new World(

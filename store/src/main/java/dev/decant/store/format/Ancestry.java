@@ -44,7 +44,9 @@ public final class Ancestry {
 
     /** Whoever covers this has all that fills have brought to the shard, as if it covered the whole lineage. */
     public static Lineage summaryOf(ShardRecord record) {
-        return record.lineage().only(record.shard().storage()::equals).raise(digestOf(record.shard(), record.lineage()));
+        return record.lineage()
+                .only(record.shard().storage()::equals)
+                .raise(digestOf(record.shard(), record.lineage()));
     }
 
     /**
@@ -52,7 +54,8 @@ public final class Ancestry {
      * find such a difference by the names. The vector tells the positions too.
      */
     private static Lineage digestOf(Shard shard, Lineage lineageOrMark) {
-        Lineage others = lineageOrMark.only(name -> !name.equals(shard.storage())).within(shard.range());
+        Lineage others =
+                lineageOrMark.only(name -> !name.equals(shard.storage())).within(shard.range());
         long names = Key.digest(others.hashesByStorage().toString().getBytes(UTF_8));
         return Lineage.NONE
                 .raise(

@@ -1,6 +1,5 @@
 package dev.decant.store.format;
 
-import java.util.function.Predicate;
 import dev.decant.protocol.row.HashRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -94,7 +94,8 @@ public record Lineage(@Tag(1) List<Part> parts) {
 
     /** Says nothing of other storages. */
     public Lineage only(Predicate<String> storages) {
-        return new Lineage(parts.stream().filter(it -> storages.test(it.storage)).toList());
+        return new Lineage(
+                parts.stream().filter(it -> storages.test(it.storage)).toList());
     }
 
     /** Says nothing of other hashes. */

@@ -24,7 +24,8 @@ public record ShardRecord(
         @Tag(65) long wipedUpTo,
         @Tag(67) Optional<LogVector> sealedAt,
 
-        @Tag(75) Optional<Provenance> told, @Tag(80) long firstEra) {
+        @Tag(75) Optional<Provenance> told,
+        @Tag(80) long firstEra) {
     public ShardRecord(Shard shard, ShardState state, String table, Lineage lineage, LogVector trimmed) {
         this(shard, state, table, lineage, trimmed, 0, 0, Optional.empty(), Optional.empty(), 0);
     }
@@ -34,7 +35,17 @@ public record ShardRecord(
     }
 
     public static ShardRecord firstHeardOf(Shard shard, long era) {
-        return new ShardRecord(shard, ShardState.UNFILLED, "", Lineage.NONE, LogVector.EMPTY, 0, 0, Optional.empty(), Optional.empty(), era);
+        return new ShardRecord(
+                shard,
+                ShardState.UNFILLED,
+                "",
+                Lineage.NONE,
+                LogVector.EMPTY,
+                0,
+                0,
+                Optional.empty(),
+                Optional.empty(),
+                era);
     }
 
     /** It only raises the two. */
@@ -48,7 +59,8 @@ public record ShardRecord(
                 Math.max(erased, erasedUpTo),
                 Math.max(wiped, wipedUpTo),
                 sealedAt,
-                told, firstEra);
+                told,
+                firstEra);
     }
 
     public ShardRecord with(Provenance known) {

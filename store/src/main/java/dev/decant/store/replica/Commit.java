@@ -225,7 +225,7 @@ final class Commit {
                 old.wipedUpTo(),
                 sealedAt,
                 old.told().filter(it -> next != ShardState.PURGED),
- shard(old.shard()).firstEra());
+                shard(old.shard()).firstEra());
         if (!changed.equals(old)) {
             records.put(old.shard(), changed);
         }
@@ -332,7 +332,8 @@ final class Commit {
                         old.erasedUpTo(),
                         old.wipedUpTo(),
                         old.sealedAt(),
-                        old.told(), old.firstEra()));
+                        old.told(),
+                        old.firstEra()));
     }
 
     /** About a chunk's bytes with its keys. A log's sum of these is stored, so this must never change. */
@@ -368,7 +369,8 @@ final class Commit {
 
     /** Whether it has an entry of any kind for such a shard. Only once it is finished. */
     boolean hasEntryOf(Predicate<ShardRecord> wanted) {
-        return appended.stream().anyMatch(it -> wanted.test(state.records().inMemory(it.chunk().shard())));
+        return appended.stream()
+                .anyMatch(it -> wanted.test(state.records().inMemory(it.chunk().shard())));
     }
 
     List<Key> loggedKeys() {
@@ -393,7 +395,9 @@ final class Commit {
         logs.replaceAll((log, changed) -> new Layout.LogState(
                 changed.position(),
                 changed.bytes(),
-                changed.position() > state.vector().at(log) ? era() : state.eras().of(log)));
+                changed.position() > state.vector().at(log)
+                        ? era()
+                        : state.eras().of(log)));
         logs.forEach((log, changed) -> batch.put(Column.STATE, Layout.logStateKey(log), Tagged.encode(changed)));
         if (!terms.equals(state.terms())) {
             batch.put(Column.STATE, Layout.termsKey(), Tagged.encode(terms));

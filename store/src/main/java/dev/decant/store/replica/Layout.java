@@ -107,7 +107,10 @@ final class Layout {
      * @param bytes of the log's chunks on this disk
      * @param era that in which the position last rose. See {@link LogEras}
      */
-    record LogState(@Tag(1) long position, @Tag(2) long bytes, @Tag(80) long era) {
+    record LogState(
+            @Tag(1) long position,
+            @Tag(2) long bytes,
+            @Tag(80) long era) {
         LogState(long position, long bytes) {
             this(position, bytes, 0);
         }

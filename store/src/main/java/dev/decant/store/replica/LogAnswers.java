@@ -41,9 +41,9 @@ final class LogAnswers {
         });
         handlers.on(LogCalls.LOGGED_ROWS, (site, read) -> core.read(snapshot -> rows(snapshot, read)));
         handlers.on(LogCalls.WATCH, (site, watch) -> {
- audience.waitsHere();
- return watch(watch);
- });
+            audience.waitsHere();
+            return watch(watch);
+        });
         handlers.on(LogCalls.TWINS, (site, ask) -> core.read(snapshot -> new TwinFinder(snapshot, ask).find()));
         core.queue().afterEachSync(commit -> wake(waiter -> waiter.isNews.test(commit)));
     }

@@ -56,7 +56,9 @@ final class OldRecords {
     }
 
     private void roundAfter(Duration delay) {
-        core.after(delay, () -> Async.detach(Async.bestEffort(Async.call(this::round)).thenRun(() -> roundAfter(rest()))));
+        core.after(
+                delay,
+                () -> Async.detach(Async.bestEffort(Async.call(this::round)).thenRun(() -> roundAfter(rest()))));
     }
 
     /** The clock only keeps an id from the future from hiding every new shard, each of which would then take a recall. */
@@ -93,7 +95,8 @@ final class OldRecords {
             return;
         }
         isRecalling = true;
-        Duration stay = Collections.max(List.of(LEAST_STAY, core.limits().logLasts().dividedBy(7)));
+        Duration stay =
+                Collections.max(List.of(LEAST_STAY, core.limits().logLasts().dividedBy(7)));
         Async.detach(Async.bestEffort(Async.call(() -> all(core, it -> it.state() == ShardState.PURGED))
                         .thenAccept(purged -> {
                             core.state().recall(purged);

@@ -1,6 +1,5 @@
 package dev.decant.store.replica;
 
-import dev.decant.store.format.ShardRecord;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
@@ -11,6 +10,7 @@ import dev.decant.store.format.Holder;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Revival;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
 import dev.decant.store.replica.PeerCalls.Announce;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,6 +1,5 @@
 package dev.decant.store.replica;
 
-import dev.decant.store.format.Lineage;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
@@ -8,6 +7,7 @@ import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.store.archive.BlockReader;
+import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;

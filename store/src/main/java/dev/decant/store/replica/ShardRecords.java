@@ -1,6 +1,5 @@
 package dev.decant.store.replica;
 
-import org.jspecify.annotations.Nullable;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's records of its shards. Instances never change, so a snapshot takes them for nothing, and any thread may read them. A

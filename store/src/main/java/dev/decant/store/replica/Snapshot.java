@@ -1,10 +1,10 @@
 package dev.decant.store.replica;
 
-import dev.decant.store.format.Lineage;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
+import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
@@ -103,8 +103,13 @@ final class Snapshot implements ReplicaSnapshot, LogView {
     List<ShardRecord> storedRecords(Predicate<ShardRecord> wanted) {
         List<ShardRecord> found = new ArrayList<>();
         snapshot.scan(
-                Disk.Column.STATE, new byte[] {Layout.SHARD_RECORD}, new byte[] {Layout.SHARD_RECORD + 1}, (key, value) -> {
-                    Optional.of(Tagged.decode(ShardRecord.class, value)).filter(wanted).ifPresent(found::add);
+                Disk.Column.STATE,
+                new byte[] {Layout.SHARD_RECORD},
+                new byte[] {Layout.SHARD_RECORD + 1},
+                (key, value) -> {
+                    Optional.of(Tagged.decode(ShardRecord.class, value))
+                            .filter(wanted)
+                            .ifPresent(found::add);
                     return true;
                 });
         found.sort(Comparator.comparing(ShardRecord::shard));

@@ -392,7 +392,11 @@ final class WriteQueue {
             turnsOwed = Math.max(0, turnsOwed - 1);
             return Async.bestEffort(betweenSyncs.remove().get());
         }
-        Commit commit = new Commit(state, pending, context.limits().apartBytes(), context.quorums().level().hasReached(FormatLevel.V6));
+        Commit commit = new Commit(
+                state,
+                pending,
+                context.limits().apartBytes(),
+                context.quorums().level().hasReached(FormatLevel.V6));
         List<Change> taken = new ArrayList<>();
         long page = context.limits().pageBytes();
         long ofClients = take(Kind.CLIENT, page, commit, taken);

@@ -1,10 +1,10 @@
 package dev.decant.store.transfer;
 
-import dev.decant.store.format.Ancestry;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
+import dev.decant.store.format.Ancestry;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
@@ -147,8 +147,9 @@ final class Carrier {
                 .reduce(Lineage::lower)
                 .orElseThrow();
         Lineage kept = (least.covers(receipt.keeperHad()) || !Safeguard.RECEIPT_CHECKED.holds()
-                ? least.raise(receipt.carried())
-                : least).raise(own);
+                        ? least.raise(receipt.carried())
+                        : least)
+                .raise(own);
         HashRange shared = from.range().within(keeper.range());
         LogVector since = kept.of(from.storage(), shared);
         if (isAccountedFor(run.shard(from), shared, kept) && since.covers(run.lastLogged(from))) {
@@ -192,7 +193,8 @@ final class Carrier {
         return fills.originOf(shard)
                         .filter(origin -> kept.covers(origin.within(range)))
                         .isPresent()
-                || (!shard.table().isEmpty() && kept.covers(Ancestry.summaryOf(shard).within(range)))
+                || (!shard.table().isEmpty()
+                        && kept.covers(Ancestry.summaryOf(shard).within(range)))
                 || !Safeguard.CARRY_CHECKS_FILLS.holds();
     }
 

@@ -1,11 +1,11 @@
 package dev.decant.store.transfer;
 
-import dev.decant.store.format.LogVector;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Group;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.replica.Glance;
 import dev.decant.store.replica.LocalReplica;
@@ -46,8 +46,10 @@ final class Eraser {
         run.handlers()
                 .on(
                         ErasureCalls.WIPED,
-                        (site, nothing) -> run.shardsEver(it -> it.wipedUpTo() != 0).thenApply(wiped ->
- new ErasureCalls.AllWiped(wiped.stream().map(it -> new ErasureCalls.Wiped(it.shard(), it.wipedUpTo())).toList())));
+                        (site, nothing) -> run.shardsEver(it -> it.wipedUpTo() != 0)
+                                .thenApply(wiped -> new ErasureCalls.AllWiped(wiped.stream()
+                                        .map(it -> new ErasureCalls.Wiped(it.shard(), it.wipedUpTo()))
+                                        .toList())));
         new KeptElsewhere(bench).serve();
         if (!Group.hasLines(run.self().id().group())) {
             new MissedErasures(bench).start();
@@ -67,10 +69,15 @@ final class Eraser {
             throw new Unavailable("it has yet to carry from its folders in aside/");
         }
         LogVector vector = run.vector();
-        return run.shardsEver(it -> it.provenance().map(known -> known.table().equals(table)).orElse(true))
-                .thenApply(copies -> new TransferCalls.Inventory(vector, copies.stream()
-                        .map(it -> TransferCalls.Held.of(it, run.lastLogged(it.shard())))
-                        .toList(), false));
+        return run.shardsEver(it -> it.provenance()
+                        .map(known -> known.table().equals(table))
+                        .orElse(true))
+                .thenApply(copies -> new TransferCalls.Inventory(
+                        vector,
+                        copies.stream()
+                                .map(it -> TransferCalls.Held.of(it, run.lastLogged(it.shard())))
+                                .toList(),
+                        false));
     }
 
     private CompletableFuture<Outcome> countMarkers(Erasure ask, BooleanSupplier wanted) {

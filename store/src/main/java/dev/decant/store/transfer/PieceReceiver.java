@@ -1,10 +1,9 @@
 package dev.decant.store.transfer;
 
-import dev.decant.protocol.level.FormatLevel;
-import dev.decant.store.format.Ancestry;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.FillStage;
 import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.port.Unavailable;
@@ -16,6 +15,7 @@ import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ScanAllowance;
+import dev.decant.store.format.Ancestry;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
@@ -300,15 +300,18 @@ final class PieceReceiver {
         Shard shard = verify.shard();
         Shard source = verify.source().shard();
         boolean mayForget = !source.equals(shard) && bench.quorums().level().hasReached(FormatLevel.V6);
-        soFar.add(verify.span(), source, mayForget ? Ancestry.handedOn(source, verify.lineage(), shard) : verify.lineage());
+        soFar.add(
+                verify.span(),
+                source,
+                mayForget ? Ancestry.handedOn(source, verify.lineage(), shard) : verify.lineage());
         Optional<Lineage> whole = soFar.lineageOf(shard);
         if (whole.isEmpty() || !verified.remove(shard, soFar)) {
             return Async.done();
         }
         return run.markFilled(shard, verify.source().table(), whole.get()).thenRun(() -> {
- pieces.remove(shard);
- origins.remove(shard);
- });
+            pieces.remove(shard);
+            origins.remove(shard);
+        });
     }
 
     private CompletableFuture<Void> mend(Verify verify, Suspects suspects, BooleanSupplier wanted) {

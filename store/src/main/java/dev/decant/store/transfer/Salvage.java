@@ -249,7 +249,8 @@ final class Salvage {
         return run.shardsEver(any -> true)
                 .thenCompose(own -> carryFrom(
                         from,
-                        from.rows.shardsAmong(Stream.concat(own.stream(), borrowed.stream()).toList()),
+                        from.rows.shardsAmong(
+                                Stream.concat(own.stream(), borrowed.stream()).toList()),
                         knowsAllShards));
     }
 

@@ -30,9 +30,12 @@ class AncestryTest {
                 for (ShardRecord source : sources) {
                     HashRange shared = source.shard().range().within(target.range());
                     Lineage mark = source.mark(LogVector.of(random.nextInt(3), 1 + random.nextInt(9)));
-                    Lineage given = Ancestry.handedOn(source.shard(), mark, target).within(shared);
-                    assertThat(given.covers(Ancestry.summaryOf(source).within(shared))).isTrue();
-                    assertThat(mark.raise(Ancestry.summaryOf(source)).covers(given)).isTrue();
+                    Lineage given =
+                            Ancestry.handedOn(source.shard(), mark, target).within(shared);
+                    assertThat(given.covers(Ancestry.summaryOf(source).within(shared)))
+                            .isTrue();
+                    assertThat(mark.raise(Ancestry.summaryOf(source)).covers(given))
+                            .isTrue();
                     lineage = lineage.raise(given);
                 }
                 assertThat(lineage.parts()).hasSizeLessThanOrEqualTo(4 * 8);
@@ -79,7 +82,8 @@ class AncestryTest {
     }
 
     private static ShardRecord sourceWith(LogVector ofFirstStorage) {
-        return filled(2, HashRange.ALL, Lineage.NONE.raise(id(0), ofFirstStorage).raise(id(1), LogVector.of(2, 2)));
+        return filled(
+                2, HashRange.ALL, Lineage.NONE.raise(id(0), ofFirstStorage).raise(id(1), LogVector.of(2, 2)));
     }
 
     private static ShardRecord filled(int storage, HashRange range, Lineage lineage) {
