@@ -17,6 +17,8 @@ public final class Rests {
     /** A request that begins later may meet the work that follows. */
     private static final long LAST_MILLIS = 15;
 
+    static final long CALM_MILLIS = REST_MILLIS - SETTLING_MILLIS - LAST_MILLIS;
+
     enum Phase {
         WORK,
         EDGE,

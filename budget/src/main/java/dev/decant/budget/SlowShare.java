@@ -11,8 +11,8 @@ final class SlowShare {
     /** The 98th percentile stands in for the 99th, which would take twice as long to measure. */
     private static final double TAIL = 0.02;
 
-    /** It may grow so much. Clients see less: their way to the server does not grow, and some of their requests fall in rests. */
-    private static final double TOLERATED_RATIO = 1.25;
+    /** It may grow so much. Clients are promised 1.25, and also feel the steps of moves, which do not rest, and their own way to the server. */
+    private static final double TOLERATED_RATIO = 1.15;
 
     private static final double LEAST_TOLERATED = TAIL / 4;
 
@@ -35,6 +35,11 @@ final class SlowShare {
             slowResting += slow;
             atRest[(int) (known++ % REMEMBERED)] = nanos;
         }
+    }
+
+    /** If not, the slow requests of a rest meet the work after it, and the two look alike whatever the work does. */
+    boolean fitInARest() {
+        return slowNanos == Long.MAX_VALUE || slowNanos < 1_000_000 * Rests.CALM_MILLIS;
     }
 
     /** The excess at which the percentile has grown as far as it may. */

@@ -15,6 +15,9 @@ public final class Steering {
     /** The kind of request that feels less may get no further ahead of the other, or it would take long to bind once it feels more. */
     private static final double MOST_AHEAD = 2;
 
+    /** The median grows far less than the slowest requests do. Up to this much of that may be noise. */
+    private static final double TOLERATED_MEDIAN = 1.3;
+
     private final LongSupplier wallMillis;
     private final Supplier<BudgetUse> useSinceAsked;
     private final IntConsumer advise;
@@ -24,6 +27,7 @@ public final class Steering {
     private final SlowShare writes = new SlowShare();
     private final SteeredPart byReads = new SteeredPart();
     private final SteeredPart byWrites = new SteeredPart();
+    private final UsualTime usual = new UsualTime();
     private long round;
 
     /** @param advise takes the part in percent */
@@ -40,6 +44,9 @@ public final class Steering {
             round = now / Rests.ROUND_MILLIS;
             endRound(useSinceAsked.get());
         }
+        if (isRead) {
+            usual.add(nanos);
+        }
         (isRead ? reads : writes).add(nanos, Rests.phaseAt(now - nanos / 1_000_000));
     }
 
@@ -51,10 +58,13 @@ public final class Steering {
     private void endRound(BudgetUse use) {
         OptionalDouble ofReads = reads.endRound();
         OptionalDouble ofWrites = writes.endRound();
+        double slowed = usual.endRound(use == BudgetUse.NONE);
         if (use != BudgetUse.NONE) {
-            if (ofReads.isPresent() || ofWrites.isPresent()) {
-                // While no node wants more, calm clients do not show that they would bear more.
-                double most = use == BudgetUse.WANTING
+            if (slowed > TOLERATED_MEDIAN) {
+                byReads.lowerFrom(part(), slowed / TOLERATED_MEDIAN);
+            } else if (ofReads.isPresent() || ofWrites.isPresent()) {
+                // While no node wants more, calm clients do not show that they would bear more. Nor do requests that outlast a rest.
+                double most = use == BudgetUse.WANTING && reads.fitInARest()
                         ? Math.min(SteeredPart.MOST, MOST_AHEAD * part())
                         : Math.max(1, part());
                 byReads.step(ofReads.orElse(0), reads.tolerated(), most);

@@ -43,7 +43,7 @@ public class WorkBudget {
     private static final double FEW_REQUESTS = 0.12;
 
     /** The same for a node that was sized for only a part of its machine. Its neighbours' work uses the same disk and caches. */
-    private static final double FEW_REQUESTS_IF_SHARED = 0.015;
+    private static final double FEW_REQUESTS_IF_SHARED = 0.011;
 
     /** Fewer rows than these in a sample mean that there are hardly any clients, and too few to steer by. */
     private static final int LEAST_REQUESTS = 25;
@@ -195,7 +195,8 @@ public class WorkBudget {
         sampledAt = System.nanoTime();
         long spentSince = spentNanos.get() - sampledNanos;
         sampledNanos += spentSince;
-        double spent = spentSince / machineNanos;
+        // The ticks are those of the whole machine, also where the node was sized for a part of it.
+        double spent = spentSince / machineNanos * Math.min(1, (double) cores / Math.max(1, now.cores()));
         long counted = requestCount.sumThenReset();
         double most = (double) counted * MOST_NANOS_PER_REQUEST / machineNanos;
         double taken = Math.min(most, now.busyShareSince(ticks) - spent);

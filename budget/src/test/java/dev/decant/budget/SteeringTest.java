@@ -17,6 +17,8 @@ class SteeringTest {
         private long stalledUntil;
         private BudgetUse use = BudgetUse.NONE;
         private double part = 1;
+        private long leastNanos = 500_000;
+        private long queuedAtFullPart;
         private final Steering steering = new Steering(() -> now, () -> use, percent -> part = percent / 100.0);
 
         Server(int seed) {
@@ -33,7 +35,8 @@ class SteeringTest {
                 boolean isRead = began % 2 == 0;
                 boolean meetsWork =
                         !isRead && Rests.millisLeftAt(began) == 0 && random.nextDouble() < delayedAtFullPart * part;
-                long nanos = 500_000
+                long nanos = leastNanos
+                        + (long) (queuedAtFullPart * part)
                         + random.nextInt(500_000)
                         + 1_000_000 * (Math.max(0, stalledUntil - began) + (meetsWork ? 5 : 0));
                 now = Math.max(now, began + nanos / 1_000_000);
@@ -68,6 +71,29 @@ class SteeringTest {
                         .average()
                         .orElseThrow())
                 .isPositive();
+    }
+
+    @Test
+    void queuesThatOutlastTheRestsLowerTheBudgetWithinSeconds() {
+        Server server = new Server(1);
+        server.run(10, 0, 0, BudgetUse.NONE);
+        server.queuedAtFullPart = 4_000_000;
+        assertThat(server.run(8, 0, 0, BudgetUse.WANTING)).isLessThan(0.2);
+    }
+
+    @Test
+    void readsThatHaveBecomeSlowerForGoodHoldNoWorkBackForGood() {
+        Server server = new Server(1);
+        server.run(10, 0, 0, BudgetUse.NONE);
+        server.leastNanos = 2_000_000;
+        assertThat(server.run(400, 0, 0, BudgetUse.WANTING)).isGreaterThan(1);
+    }
+
+    @Test
+    void requestsThatOutlastARestAreNoReasonToRaiseIt() {
+        Server server = new Server(1);
+        server.leastNanos = 130_000_000;
+        assertThat(server.run(100, 0, 0, BudgetUse.WANTING)).isLessThan(1.2);
     }
 
     @Test

@@ -40,7 +40,7 @@ class DeletePaceTest {
         long waited = 0;
         for (long left = backlog; left > 0; ) {
             long step = pace.stepBytes();
-            long took = step * 1_000_000 >> 20;
+            long took = (step * 1_000_000) >> 20;
             largestStep = Math.max(largestStep, step);
             left -= step;
             waited = pace.afterStep(waited, took, true) + lateNanos;
