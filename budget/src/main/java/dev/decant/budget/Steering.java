@@ -63,7 +63,8 @@ public final class Steering {
             if (slowed > TOLERATED_MEDIAN) {
                 byReads.lowerFrom(part(), slowed / TOLERATED_MEDIAN);
             } else if (ofReads.isPresent() || ofWrites.isPresent()) {
-                // While no node wants more, calm clients do not show that they would bear more. Nor do requests that outlast a rest.
+                // While no node wants more, calm clients do not show that they would bear more. Nor do requests that
+                // outlast a rest.
                 double most = use == BudgetUse.WANTING && reads.fitInARest()
                         ? Math.min(SteeredPart.MOST, MOST_AHEAD * part())
                         : Math.max(1, part());

@@ -75,8 +75,8 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
 
     @Override
     public void readBlocks(long ofRows, long ofIndexes) {
-        rowBlocks.increment(ofRows);
-        indexBlocks.increment(ofIndexes);
+        rowBlocks.increment((double) ofRows);
+        indexBlocks.increment((double) ofIndexes);
     }
 
     @Override
