@@ -254,6 +254,16 @@ tests:
         eval_time: 10m
         exp_samples: [{labels: '{alertname="DecantBackupLate", backup="late"}', value: 1}]
 
+  - name: one site cannot read its bucket, and another has had one failed read
+    interval: 1m
+    input_series:
+      - {series: 'decant_events_total{site="a", event="archive-unreadable"}', values: 0+6x10}
+      - {series: 'decant_events_total{site="b", event="archive-unreadable"}', values: 0+0x7 1+0x3}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="DecantArchiveUnreadable", site="a"}', value: 1}]
+
   - name: a row is corrupt
     interval: 1m
     input_series:

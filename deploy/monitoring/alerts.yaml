@@ -161,6 +161,12 @@ groups:
         annotations:
           summary: "Writes to {{ $labels.placement }} may take over 5 minutes to reach every site, and would be lost with theirs. `decant status` says why."
 
+      - alert: DecantArchiveUnreadable
+        expr: sum by (site) (increase(decant_events_total{event="archive-unreadable"}[5m])) > 3
+        labels: {severity: page}
+        annotations:
+          summary: "Archived tables get 503 in {{ $labels.site }}: their bucket does not answer, or has lost an object. The nodes' logs name it."
+
       - alert: DecantBackupLate
         expr: min by (backup) (decant_backup_age_seconds) > 2 * max by (backup) (decant_backup_interval_seconds) + 3600
         for: 5m

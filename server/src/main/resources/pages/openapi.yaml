@@ -916,7 +916,8 @@ paths:
               required: [ring]
               properties:
                 ring: {type: string}
-                profile: {enum: [hot, cold]}
+                profile: {enum: [hot, cold, archive], description: "By default `archive` with a bucket, and else `hot`."}
+                bucket: {type: string, description: "One that the topology names. The placement is then an archive, which keeps its tables' documents there."}
                 sites: {type: array, minItems: 1, uniqueItems: true, items: {type: string}, description: "Its tables are stored only there, and the other sites use the replicas of the first. Every site, if left out."}
       responses:
         "202":
@@ -1940,7 +1941,7 @@ components:
       properties:
         kind: {enum: [rebalance, split-hot, archive, warm]}
         tablePrefix: {type: string, description: Only the tables whose names start so.}
-        to: {type: [string, "null"], description: "Where to archive or warm to. By default a cold or a hot placement in the table's sites."}
+        to: {type: [string, "null"], description: "Where to archive or warm to. By default a cold or a hot placement in the table's sites, and an archive only if there is no cold one."}
         idle: {type: [string, "null"], description: "For archive, which needs it: no client has used the table for so long. Backups and moves are no use."}
         rate: {type: [integer, "null"], minimum: 1, description: "Requests a second in all sites: of a shard for split-hot (default 500), of a table for warm (default 10)."}
         every: {type: string, description: "10m by default, and at least 5s."}
@@ -2015,10 +2016,12 @@ components:
         heldForMillis: {type: integer, description: What is left of this site's hold.}
     Placement:
       type: object
-      required: [name, ring, state, tables, bytes, usedBytes, freeBytes]
+      required: [name, ring, profile, state, tables, bytes, usedBytes, freeBytes]
       properties:
         name: {type: string}
         ring: {type: string}
+        profile: {enum: [hot, cold, archive]}
+        bucket: {type: [string, "null"], description: Null unless it is an archive.}
         sites: {type: [array, "null"], items: {type: string}, description: Null if every site stores its tables.}
         state: {enum: [ready, closed]}
         tables: {type: integer}

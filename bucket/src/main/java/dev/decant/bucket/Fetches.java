@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  * which other tables share.
  */
 final class Fetches {
-    private static final int THREADS = 128;
+    static final int THREADS = 128;
 
     /** Less than a server waits for a node, so that the client is told the cause. */
     private static final Duration PATIENCE = Duration.ofSeconds(3);

@@ -11,6 +11,11 @@ interface ObjectStore {
 
     Optional<byte[]> get(String name, long offset, int length) throws IOException;
 
+    /** The same, for a small range that is most likely there. */
+    default Optional<byte[]> fetch(String name, long offset, int length) throws IOException {
+        return get(name, offset, length);
+    }
+
     List<Bucket.Entry> list(String folder) throws IOException;
 
     void delete(String name) throws IOException;

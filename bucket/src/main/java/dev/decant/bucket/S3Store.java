@@ -25,9 +25,11 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3Configuration;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /**
  * A bucket at an S3-compatible endpoint. The SDK is told everything, so it looks up nothing: no profile, no proxy, no machine's metadata
@@ -36,16 +38,24 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Store implements ObjectStore {
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
+    static {
+        // By default the JDK keeps five connections to a host, and an archive's other reads would each open a new one.
+        System.getProperties().putIfAbsent("http.maxConnections", String.valueOf(Fetches.THREADS));
+    }
+
     private final BucketConfig config;
     private final S3Client client;
+    private final SignedLinks links;
 
     S3Store(BucketConfig config) {
         this.config = config;
+        URI endpoint = URI.create(String.valueOf(config.endpoint()));
+        StaticCredentialsProvider keys =
+                StaticCredentialsProvider.create(AwsBasicCredentials.create(config.accessKey(), config.secretKey()));
         this.client = S3Client.builder()
-                .endpointOverride(URI.create(String.valueOf(config.endpoint())))
+                .endpointOverride(endpoint)
                 .region(Region.of(config.region()))
-                .credentialsProvider(StaticCredentialsProvider.create(
-                        AwsBasicCredentials.create(config.accessKey(), config.secretKey())))
+                .credentialsProvider(keys)
                 // The mode "auto", which the environment could choose, asks the machine's metadata service.
                 .defaultsMode(DefaultsMode.STANDARD)
                 .forcePathStyle(true)
@@ -63,6 +73,20 @@ final class S3Store implements ObjectStore {
                                 .apiCallTimeout(config.timeout()))
                 .httpClient(UrlConnectionHttpClient.create(this::connect))
                 .build();
+        // It only computes, and calls nobody.
+        S3Presigner signer = S3Presigner.builder()
+                .endpointOverride(endpoint)
+                .region(Region.of(config.region()))
+                .credentialsProvider(keys)
+                .dualstackEnabled(false)
+                .fipsEnabled(false)
+                .disableS3ExpressSessionAuth(true)
+                .serviceConfiguration(S3Configuration.builder()
+                        .pathStyleAccessEnabled(true)
+                        .profileFile(ProfileFile.aggregator().build())
+                        .build())
+                .build();
+        this.links = new SignedLinks(signer, String.valueOf(config.bucket()), this::connect);
     }
 
     private HttpURLConnection connect(URI uri) {
@@ -112,6 +136,12 @@ final class S3Store implements ObjectStore {
                 throw e;
             }
         });
+    }
+
+    @Override
+    public Optional<byte[]> fetch(String name, long offset, int length) throws IOException {
+        Optional<byte[]> whole = call(() -> links.get(name, offset, length));
+        return whole.isPresent() ? whole : get(name, offset, length);
     }
 
     @Override

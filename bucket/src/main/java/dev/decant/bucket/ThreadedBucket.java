@@ -64,7 +64,7 @@ final class ThreadedBucket implements Bucket {
             if (!PATH.matcher(object).matches()) {
                 throw new IOException("it can have no object " + object);
             }
-            return store().get(object, offset, length);
+            return store().fetch(object, offset, length);
         });
     }
 

@@ -140,6 +140,8 @@ class BucketBackupIT {
             first.forEach(
                     (key, document) -> assertThat(reverted.get(key).json()).isEqualTo(document.json()));
             Run.on(old, "backup unschedule b").exits(OK);
+            Run.on(old, "move start shop:orders --placement archive --wait").exits(OK);
+            assertThat(contents(old, "shop:orders")).isEqualTo(reverted);
         }
         try (LocalCluster fresh = up("new", bucket)) {
             String from = " --placement cold --shards 2 --bucket main --backup b --from shop:orders ";

@@ -14,6 +14,8 @@ public final class Placements {
      * @param bytes the logical size of its tables
      * @param usedBytes on this site's disks, or null if unknown; {@code freeBytes} likewise
      * @param sites the only ones that store its tables, or null if all do
+     * @param profile {@code hot}, {@code cold} or {@code archive}, or null from a server of an earlier release
+     * @param bucket an archive's, or null
      */
     public record Placement(
             String name,
@@ -23,7 +25,9 @@ public final class Placements {
             long bytes,
             Long usedBytes,
             Long freeBytes,
-            @Nullable List<String> sites) {}
+            @Nullable List<String> sites,
+            @Nullable String profile,
+            @Nullable String bucket) {}
 
     Placements(Transport transport) {
         this.transport = transport;
@@ -48,6 +52,16 @@ public final class Placements {
     public Call<Placement> add(String name, String ring, String profile, List<String> sites) {
         record Spec(String ring, String profile, List<String> sites) {}
         return transport.call(Request.put("placements", name).body(new Spec(ring, profile, sites)), Placement.class);
+    }
+
+    /**
+     * Adds an archive, whose tables keep their documents in a bucket of the topology.
+     *
+     * @param sites the only ones that store its tables, or null for all
+     */
+    public Call<Placement> addArchive(String name, String ring, String bucket, @Nullable List<String> sites) {
+        record Spec(String ring, String bucket, @Nullable List<String> sites) {}
+        return transport.call(Request.put("placements", name).body(new Spec(ring, bucket, sites)), Placement.class);
     }
 
     /** Refused until the placement is drained and purged. */

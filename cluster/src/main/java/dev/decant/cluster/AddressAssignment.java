@@ -31,6 +31,12 @@ final class AddressAssignment {
         services.addAll(services(ServiceProcess.Kind.MOVER, shape.movers()));
         Map<String, String> placements = new LinkedHashMap<>();
         ClusterShape.PLACEMENTS.forEach(placement -> placements.put(placement, shape.ringOf(placement)));
+        Map<String, String> archives = shape.bucket()
+                .archive()
+                .filter(any -> !buckets.isEmpty())
+                .map(it -> Map.of(it, BucketOptions.NAME))
+                .orElse(Map.of());
+        archives.keySet().forEach(placement -> placements.put(placement, shape.ringOf("cold")));
         return new Topology(
                 addresses.prefix(),
                 shape.siteNames(),
@@ -38,6 +44,7 @@ final class AddressAssignment {
                 rings,
                 placements,
                 Set.of("cold"),
+                archives,
                 shape.ringOfCatalog(),
                 services,
                 shape.lease(),

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -13,8 +14,13 @@ import picocli.CommandLine.Option;
 public final class BucketOptions {
     public static final String NAME = "main";
 
-    /** Off, since a cluster needs no bucket until it is backed up. It costs nothing until it is used. Journal 4320. */
-    @Option(names = "--bucket", description = "A bucket named main, in the folder DIR/bucket.")
+    /** The placement on it, which shares the ring of {@code cold}. */
+    public static final String ARCHIVE = "archive";
+
+    /** Off, since a cluster needs no bucket until it is backed up, or archives a table. It costs the replicas of one more placement. Journal 4320. */
+    @Option(
+            names = "--bucket",
+            description = "A bucket named main, in the folder DIR/bucket, and a placement archive on it.")
     private boolean isWanted;
 
     @Option(
@@ -32,13 +38,28 @@ public final class BucketOptions {
 
     private @Nullable BucketConfig given;
 
+    private Optional<String> archive = Optional.of(ARCHIVE);
+
+    /** Without an archive, unless {@link #archiveIn} follows. */
     void inOwnFolder() {
         isWanted = true;
+        archive = Optional.empty();
+    }
+
+    /** For a cluster that this process starts. It may be {@code cold}. */
+    public void archiveIn(String placement) {
+        archive = Optional.of(placement);
+    }
+
+    /** The placement that is an archive, if the cluster has a bucket. */
+    Optional<String> archive() {
+        return archive;
     }
 
     /** For a cluster that this process starts. */
-    public void use(BucketConfig bucket) {
+    public BucketOptions use(BucketConfig bucket) {
         given = bucket;
+        return this;
     }
 
     List<String> toArguments() {

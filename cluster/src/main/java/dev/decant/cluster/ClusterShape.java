@@ -103,7 +103,7 @@ public final class ClusterShape {
     @Mixin
     private BucketOptions bucket = new BucketOptions();
 
-    /** With the bucket {@code main}, in the cluster's folder. */
+    /** With the bucket {@code main}, in the cluster's folder, and no placement on it. */
     public ClusterShape withBucket() {
         bucket.inOwnFolder();
         return this;

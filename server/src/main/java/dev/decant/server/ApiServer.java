@@ -102,7 +102,8 @@ final class ApiServer implements ProcessRole {
                 new PolicyRoutes(role.policies()),
                 new BatchRoutes(role.batches(), role.plans()),
                 new BackgroundRoutes(role.background(), role.batches()),
-                new PlacementRoutes(role.plans(), new ClusterFounder(components.store())::withGroups),
+                new PlacementRoutes(
+                        role.plans(), components.buckets(), new ClusterFounder(components.store())::withGroups),
                 new RepairRoutes(role.repairs(), role::reopen),
                 new TokenRoutes(components.authorizer().tokens()),
                 new AuditRoutes(components.authorizer().audit()),

@@ -1,9 +1,12 @@
 package dev.decant.server;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.decant.mover.config.Placement;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.store.format.NodeRef;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What {@code decant init} makes a cluster of. It holds no secret.
@@ -13,9 +16,17 @@ import java.util.List;
 public record FoundingPlan(String catalogRing, List<Planned> placements, List<NodeRef> nodes) {
     public static final String FILE = "founding.json";
 
-    public record Planned(String name, String ring, boolean cold) {
+    /** @param bucket null unless it is an archive */
+    public record Planned(
+            String name,
+            String ring,
+            boolean cold,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String bucket) {
         public Placement placement() {
-            return new Placement(new PlacementName(name, ring).fullName(), cold, false);
+            return new Placement(new PlacementName(name, ring).fullName(), cold, false)
+                    .inBucket(Objects.requireNonNullElse(bucket, ""));
         }
     }
 

@@ -47,6 +47,7 @@ function placementCard(status) {
   const columns = {
     Placement: ({ name }) => h("strong", name),
     Ring: ({ ring }) => ring,
+    Profile: ({ profile, bucket }) => (bucket ? `${profile} in ${bucket}` : profile),
     Tables: ({ tables }) => number(tables),
     Data: (placement) => bytes(placement.bytes),
     "Disk, all sites": disk,

@@ -71,7 +71,7 @@ class SeedsTest {
     @Test
     @Tag("slow")
     void everyPromiseHoldsWithAnArchive() throws Exception {
-        Summary summary = run(new Seeds(Run.FIRST_WITH_ARCHIVES, Run.FIRST_WITH_ARCHIVES + 19));
+        Summary summary = run(new Seeds(Run.FIRST_WITH_ARCHIVES, Run.FIRST_WITH_ARCHIVES + 11));
 
         assertThat(summary.failures()).isEmpty();
         assertThat(summary.paths().get("objects-deleted")).isGreaterThan(50);

@@ -42,7 +42,7 @@ public final class InitVerb implements Runnable {
         return "%,d nodes, with the catalog on ring %s".formatted(plan.nodes().size(), plan.catalogRing())
                 + plan.placements().stream()
                         .map(it -> "%n  placement %s on ring %s, with the %s profile"
-                                .formatted(it.name(), it.ring(), it.cold() ? "cold" : "hot"))
+                                .formatted(it.name(), it.ring(), it.placement().profile()))
                         .collect(joining());
     }
 

@@ -3,9 +3,11 @@ package dev.decant.cli.verb;
 import dev.decant.cli.terminal.Columns;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
+import dev.decant.client.Call;
 import dev.decant.client.Placements.Placement;
 import dev.decant.server.api.RequestRules;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,7 +17,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "placement", description = "List, add and remove the places where tables live.", footer = """
 
                 Examples:
-                  decant placement add archive --ring cold --profile cold
+                  decant placement add archive --ring cold --bucket main
                   decant placement add europe --ring hot --sites eu-west
                   decant plan drain archive | decant apply - --wait
                   decant placement remove archive""")
@@ -36,10 +38,16 @@ public final class PlacementVerbs {
                     String ring,
             @Option(
                             names = "--profile",
-                            paramLabel = "hot|cold",
-                            defaultValue = "hot",
-                            description = "Tuned for speed (default) or for size.")
-                    String profile,
+                            paramLabel = "hot|cold|archive",
+                            description = "Tuned for speed (default), for size, or an archive, which needs --bucket.")
+                    @Nullable
+                    String given,
+            @Option(
+                            names = "--bucket",
+                            paramLabel = "BUCKET",
+                            description = "Make it an archive, which keeps documents in this bucket of the topology.")
+                    @Nullable
+                    String bucket,
             @Option(
                             names = "--sites",
                             paramLabel = "SITE",
@@ -50,12 +58,17 @@ public final class PlacementVerbs {
                     List<String> sites,
             @Mixin ChangeSession change) {
         var placements = change.client().placements();
-        change.rehearse(() -> RequestRules.placement(name, ring, profile, sites));
+        String profile = Objects.requireNonNullElse(given, bucket == null ? "hot" : "archive");
+        if (bucket != null && !profile.equals("archive")) {
+            throw ExitCode.USAGE.because("a placement with --bucket has the profile archive");
+        }
+        change.rehearse(() -> RequestRules.placement(name, ring, profile, sites, bucket));
         if (change.proceedsTo("add the " + profile + " placement " + name + " on ring " + ring
                 + (sites == null ? "" : " in " + String.join(", ", sites)))) {
+            Call<Placement> inAnyProfile =
+                    sites == null ? placements.add(name, ring, profile) : placements.add(name, ring, profile, sites);
             change.show(
-                    (sites == null ? placements.add(name, ring, profile) : placements.add(name, ring, profile, sites))
-                            .execute(),
+                    (bucket == null ? inAnyProfile : placements.addArchive(name, ring, bucket, sites)).execute(),
                     added -> summary(List.of(added)));
         }
     }
@@ -80,7 +93,15 @@ public final class PlacementVerbs {
 
     private static Columns summary(List<Placement> placements) {
         var columns = Columns.headed(
-                "PLACEMENT", "RING", "STATE", "TABLES", "DATA", "USED, THIS SITE", "FREE, THIS SITE", "SITES");
+                "PLACEMENT",
+                "RING",
+                "STATE",
+                "TABLES",
+                "DATA",
+                "USED, THIS SITE",
+                "FREE, THIS SITE",
+                "SITES",
+                "PROFILE");
         for (Placement p : placements) {
             columns.row(
                     p.name(),
@@ -90,7 +111,8 @@ public final class PlacementVerbs {
                     Units.bytes(p.bytes()),
                     Units.bytes(p.usedBytes()),
                     Units.bytes(p.freeBytes()),
-                    p.sites() == null ? "all" : String.join(",", p.sites()));
+                    p.sites() == null ? "all" : String.join(",", p.sites()),
+                    p.bucket() == null ? p.profile() : "archive in " + p.bucket());
         }
         return columns;
     }

@@ -44,7 +44,10 @@ public final class PlanVerbs {
                             defaultValue = "30d",
                             description = "Unused for so long (default 30d).")
                     Duration idle,
-            @Option(names = "--to", paramLabel = "PLACEMENT", description = "Where to (default: a cold placement).")
+            @Option(
+                            names = "--to",
+                            paramLabel = "PLACEMENT",
+                            description = "Where to (default: a cold placement, or else an archive).")
                     String to,
             @Mixin ScopeOptions.OfPlan scope,
             @Mixin CommandSession session) {

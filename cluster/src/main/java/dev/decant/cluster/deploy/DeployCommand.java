@@ -59,7 +59,7 @@ public final class DeployCommand {
             topology.placements()
                     .forEach((name, ring) -> result.printf(
                             "  placement %s is on ring %s, with the %s profile%n",
-                            name, ring, topology.coldPlacements().contains(name) ? "cold" : "hot"));
+                            name, ring, topology.profileOf(name)));
             result.printf(
                     "  %s goes to %s on that host%n",
                     out.resolve("hosts/HOST"), file.paths().config());

@@ -88,14 +88,18 @@ record TopologyFile(
     }
 
     /** @param profile null to go by the names */
-    record Placement(String ring, @Nullable Profile profile) {
+    record Placement(
+            String ring,
+            @Nullable Profile profile,
+            @Nullable String bucket) {
         Placement {
             require(ring != null, "a placement needs a ring");
+            Profile.requireFits(profile, bucket);
         }
 
         @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
         static Placement on(String ring) {
-            return new Placement(ring, null);
+            return new Placement(ring, null, null);
         }
 
         /** Unless it is stated, the placement's name tells, or else its ring's. */
@@ -241,6 +245,13 @@ record TopologyFile(
         List<Ring> rings = ringNames().stream().map(this::ring).toList();
         Map<String, String> ringOf = new LinkedHashMap<>();
         placements.forEach((placement, it) -> ringOf.put(placement, it.ring()));
+        Map<String, String> archives = new LinkedHashMap<>();
+        placements.forEach((placement, it) -> Optional.ofNullable(it.bucket()).ifPresent(bucket -> {
+            require(
+                    buckets.containsKey(bucket),
+                    "placement " + placement + " has a bucket that is not listed under buckets");
+            archives.put(placement, bucket);
+        }));
         Set<String> cold = placements.entrySet().stream()
                 .filter(it -> it.getValue().isCold(it.getKey()))
                 .map(Map.Entry::getKey)
@@ -252,6 +263,7 @@ record TopologyFile(
                 rings,
                 ringOf,
                 cold,
+                archives,
                 catalogRing,
                 services,
                 lease,

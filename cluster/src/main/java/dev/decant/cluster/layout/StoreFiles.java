@@ -78,7 +78,8 @@ public record StoreFiles(Topology topology, Credentials credentials) {
                         .map(it -> new FoundingPlan.Planned(
                                 it.getKey(),
                                 it.getValue(),
-                                topology.coldPlacements().contains(it.getKey())))
+                                topology.coldPlacements().contains(it.getKey()),
+                                topology.archives().get(it.getKey())))
                         .toList(),
                 topology.rings().stream()
                         .flatMap(ring -> ring.nodes().stream()

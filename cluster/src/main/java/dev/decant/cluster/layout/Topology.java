@@ -2,6 +2,7 @@ package dev.decant.cluster.layout;
 
 import dev.decant.bucket.BucketConfig;
 import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.Placement;
 import dev.decant.storage.StorageConfig;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Set;
  * @param retired those of the sites that are given up
  * @param placements the ring of each placement
  * @param coldPlacements those that trade the speed of reads for disk space
+ * @param archives the bucket of each placement that has one
  * @param cluster the id that {@code decant init} gave it, once that is known
  * @param buckets by site, and then by name
  */
@@ -26,6 +28,7 @@ public record Topology(
         List<Ring> rings,
         Map<String, String> placements,
         Set<String> coldPlacements,
+        Map<String, String> archives,
         String catalogRing,
         List<ServiceProcess> services,
         Duration lease,
@@ -55,6 +58,7 @@ public record Topology(
                 rings,
                 placements,
                 coldPlacements,
+                archives,
                 catalogRing,
                 services,
                 lease,
@@ -71,12 +75,19 @@ public record Topology(
                 otherRings,
                 placements,
                 coldPlacements,
+                archives,
                 catalogRing,
                 otherServices,
                 lease,
                 cluster,
                 waits,
                 buckets);
+    }
+
+    public Placement.Profile profileOf(String placement) {
+        return new Placement(placement, coldPlacements.contains(placement), false)
+                .inBucket(archives.getOrDefault(placement, ""))
+                .profile();
     }
 
     public List<String> remainingSites() {

@@ -138,7 +138,20 @@ class TopologyFileTest {
 
         assertThat(read(dir, yaml).coldPlacements()).containsExactlyInAnyOrder("archive", "cold-2", "old", "logs");
         assertThatThrownBy(() -> read(dir, yaml.replace("profile: hot", "profile: warm")))
-                .hasMessageContaining("one of [hot, cold]");
+                .hasMessageContaining("one of [hot, cold, archive]");
+    }
+
+    @Test
+    void anArchiveNamesOneOfTheBuckets(@TempDir Path dir) throws IOException {
+        String yaml = ALIASED.replace("{hot: main}", "{hot: main, old: {ring: main, bucket: far}}");
+        String buckets = "buckets: {far: {folder: /mnt/far}}\n";
+
+        assertThat(read(dir, yaml + buckets).archives()).isEqualTo(Map.of("old", "far"));
+        assertThatThrownBy(() -> read(dir, yaml)).hasMessageContaining("not listed under buckets");
+        assertThatThrownBy(() -> read(dir, yaml.replace("bucket: far", "bucket: far, profile: hot") + buckets))
+                .hasMessageContaining("has the profile archive");
+        assertThatThrownBy(() -> read(dir, yaml.replace("bucket: far", "profile: archive") + buckets))
+                .hasMessageContaining("needs a bucket");
     }
 
     @Test

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             SmallMovesBench.class,
             SplitBench.class,
             PointsBench.class,
+            ArchiveBench.class,
             IdleBench.class,
             WearBench.class,
             RequestsBench.class,

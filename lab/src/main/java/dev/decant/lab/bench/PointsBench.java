@@ -79,7 +79,7 @@ final class PointsBench implements Callable<Integer> {
         }
     }
 
-    private static double cpuOf(Testbed bed) {
+    static double cpuOf(Testbed bed) {
         Map<String, Double> all = UsageMeter.cpuSoFar(bed.cluster());
         return Stream.of("storage", "mover", "server")
                 .mapToDouble(it -> all.getOrDefault(it, 0.0))
@@ -128,7 +128,7 @@ final class PointsBench implements Callable<Integer> {
                 what + ":", seconds, cpu, 1e6 * cpu / table.docs(), bytes);
     }
 
-    private static <T> T await(Call<T> call, Predicate<T> hasEnded) {
+    static <T> T await(Call<T> call, Predicate<T> hasEnded) {
         for (T now = call.execute(); ; now = call.execute()) {
             if (hasEnded.test(now)) {
                 return now;

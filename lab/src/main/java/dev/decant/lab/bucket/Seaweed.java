@@ -153,6 +153,21 @@ public final class Seaweed implements AutoCloseable {
                 .timeout(Duration.ofSeconds(20));
     }
 
+    /** Frozen, it takes connections and answers none. */
+    public void setFrozen(boolean isFrozen) throws IOException {
+        if (process.isAlive()) {
+            new ProcessBuilder(
+                            "sh",
+                            "-c",
+                            "kill -s \"$0\" \"$1\"",
+                            isFrozen ? "STOP" : "CONT",
+                            String.valueOf(process.pid()))
+                    .start()
+                    .onExit()
+                    .join();
+        }
+    }
+
     public BucketConfig bucket() {
         return BucketConfig.at("http://" + LOOPBACK + ":" + ports.get("s3.port"), BUCKET, ACCESS_KEY, SECRET_KEY);
     }

@@ -16,12 +16,14 @@ public final class FaultCluster implements AutoCloseable {
 
     private final ClusterShape shape;
     private final LocalCluster cluster;
+    private final FaultBucket bucket;
     private final Set<String> mayBeDead = ConcurrentHashMap.newKeySet();
     private final Set<String> switchedOff = ConcurrentHashMap.newKeySet();
     private final Set<Path> mounts = new HashSet<>();
     private final Thread closeOnExit = new Thread(this::dismantle);
 
-    FaultCluster(LocalCluster cluster, ClusterShape shape) {
+    FaultCluster(LocalCluster cluster, ClusterShape shape, FaultBucket bucket) {
+        this.bucket = bucket;
         this.shape = shape;
         this.cluster = cluster;
         Runtime.getRuntime().addShutdownHook(closeOnExit);
@@ -33,6 +35,10 @@ public final class FaultCluster implements AutoCloseable {
 
     public LocalCluster cluster() {
         return cluster;
+    }
+
+    public FaultBucket bucket() {
+        return bucket;
     }
 
     public Duration lease() {
@@ -120,6 +126,7 @@ public final class FaultCluster implements AutoCloseable {
 
     /** Ends every fault, and returns when all is ready. */
     void restore() {
+        bucket.setAway(false);
         cluster.heal();
         cluster.delay(shape.delay());
         for (ClusterProcess member : cluster.processes()) {
@@ -150,6 +157,7 @@ public final class FaultCluster implements AutoCloseable {
 
     private void dismantle() {
         cluster.down();
+        bucket.close();
         mounts.forEach(DataFolderFaults::unmount);
         DataFolderFaults.delete(cluster.dir());
     }

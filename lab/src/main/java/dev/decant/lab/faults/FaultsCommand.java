@@ -55,6 +55,10 @@ public final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "Chooses the operators' orders, and the faults that are random.")
     private long seed = 1;
 
+    /** Tests the archive under each scenario's faults. Off, since two scenarios of its own do so in CI. Turn it on after changing the archive. Journal 4520. */
+    @Option(names = "--archive", description = "Make the placement cold an archive, in a folder.")
+    private boolean isColdArchived;
+
     @Override
     public Integer call() {
         ScenarioLength form = brief ? ScenarioLength.SHORT : ScenarioLength.LONG;
@@ -67,7 +71,8 @@ public final class FaultsCommand implements Callable<Integer> {
                         dir.toAbsolutePath(),
                         seed,
                         moves,
-                        diskFaults == null ? OptionalInt.empty() : OptionalInt.of(diskFaults))
+                        diskFaults == null ? OptionalInt.empty() : OptionalInt.of(diskFaults),
+                        isColdArchived)
                 .run(scenarios, lanes, System.err::println);
         results.forEach(System.out::println);
         long passed = results.stream()

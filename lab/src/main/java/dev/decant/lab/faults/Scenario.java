@@ -1,5 +1,6 @@
 package dev.decant.lab.faults;
 
+import dev.decant.lab.faults.scenario.ArchiveUnderFaults;
 import dev.decant.lab.faults.scenario.BacklogScenarios;
 import dev.decant.lab.faults.scenario.BackupsUnderFaults;
 import dev.decant.lab.faults.scenario.BadDisks;
@@ -73,6 +74,8 @@ public enum Scenario {
     HOME(ScenarioClusterShape.REPLICAS, RoundsUnderFaults::atHome),
     ERASURE(ScenarioClusterShape.REPLICAS, Erasure::run),
     BACKUPS(ScenarioClusterShape.REPLICAS, BackupsUnderFaults::run),
+    ARCHIVE(ScenarioClusterShape.ARCHIVE, ArchiveUnderFaults::run),
+    ARCHIVE_ON_S3(ScenarioClusterShape.ARCHIVE_ON_S3, ArchiveUnderFaults::run),
     GROWING_RING(ScenarioClusterShape.RACKS, GrowingRing::run),
     NEW_MACHINES(ScenarioClusterShape.RACKS, NewMachines::run),
     GIVEN_UP_NODE(ScenarioClusterShape.RACKS, GivenUpNode::run),
@@ -95,13 +98,14 @@ public enum Scenario {
     /**
      * The soaks, the long lag and the wide ones are only larger runs of other scenarios, so the short form leaves them
      * out. So it does new credentials, which restart a cluster of their own three times, the growing ring, which needs much data,
-     * and the lost rack, which needs twelve nodes.
+     * the lost rack, which needs twelve nodes, and the archive in a folder, which the one on S3 repeats.
      */
     public static List<Scenario> all(ScenarioLength form) {
         return List.of(values()).stream()
                 .filter(each -> form == ScenarioLength.LONG
                         || (each != NEW_CREDENTIALS
                                 && each != GROWING_RING
+                                && each != ARCHIVE
                                 && each != LOST_RACK
                                 && each != LONG_LAG
                                 && each != SOAK

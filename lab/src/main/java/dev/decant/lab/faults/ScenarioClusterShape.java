@@ -20,7 +20,11 @@ public enum ScenarioClusterShape {
     /** One ring, and a last site that the usual clients and checks leave out, so that it can be retired. */
     SPARE_SITE,
     /** Like {@link #REPLICAS}, for scenarios that leave it with more placements or sites than others expect. */
-    SITES;
+    SITES,
+    /** Like {@link #REPLICAS}, where {@code cold} is an archive in a folder. */
+    ARCHIVE,
+    /** The same in SeaweedFS. */
+    ARCHIVE_ON_S3;
 
     /** In {@link #IMPATIENT}. */
     public static final Duration REPLACE_AFTER = Duration.ofSeconds(30);
@@ -37,6 +41,10 @@ public enum ScenarioClusterShape {
         }
         return switch (this) {
             case REPLICAS, SECURE -> shape.nodes(3).sharedRing(true).secure(this == SECURE);
+            case ARCHIVE, ARCHIVE_ON_S3 -> {
+                shape.bucket().archiveIn("cold");
+                yield shape.nodes(3).sharedRing(true);
+            }
             case SITES -> shape.nodes(3).sharedRing(true).servers(form.of(1, 2)).movers(1);
             case RACKS ->
                 shape.sites(2)

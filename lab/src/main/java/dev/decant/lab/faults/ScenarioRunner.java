@@ -3,6 +3,7 @@ package dev.decant.lab.faults;
 import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.ClusterShape;
 import dev.decant.cluster.LocalCluster;
+import dev.decant.lab.bucket.Seaweed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -26,11 +27,17 @@ import java.util.stream.IntStream;
  * @param seed chooses the operators' and the soak's moves; real processes never repeat a run exactly
  * @param soakMoves how many moves each soak must see promoted
  * @param diskFaults how many faults each scenario of bad disks deals, if not its usual number
+ * @param isColdArchived whether {@code cold} is an archive in every scenario
  */
-public record ScenarioRunner(ScenarioLength form, Path dir, long seed, int soakMoves, OptionalInt diskFaults) {
+public record ScenarioRunner(
+        ScenarioLength form, Path dir, long seed, int soakMoves, OptionalInt diskFaults, boolean isColdArchived) {
 
     /** An overload would starve the other lanes too, so it runs alone. */
     private static final ReadWriteLock MACHINE = new ReentrantReadWriteLock(true);
+
+    public ScenarioRunner(ScenarioLength form, Path dir, long seed, int soakMoves, OptionalInt diskFaults) {
+        this(form, dir, seed, soakMoves, diskFaults, false);
+    }
 
     /** @param lanes how many clusters run side by side */
     public List<ScenarioResult> run(List<Scenario> scenarios, int lanes, Consumer<String> progress) {
@@ -53,6 +60,11 @@ public record ScenarioRunner(ScenarioLength form, Path dir, long seed, int soakM
         Scenario next = take(lane, waiting);
         while (next != null) {
             ScenarioClusterShape layout = next.layout;
+            if (layout == ScenarioClusterShape.ARCHIVE_ON_S3 && !Seaweed.isExpected()) {
+                results.add(skipped(next, "it needs SeaweedFS"));
+                next = take(lane, waiting);
+                continue;
+            }
             try (FaultCluster faultCluster = up(layout, dir.resolve("cluster-" + lane))) {
                 ScenarioResult result;
                 do {
@@ -74,7 +86,19 @@ public record ScenarioRunner(ScenarioLength form, Path dir, long seed, int soakM
 
     private FaultCluster up(ScenarioClusterShape layout, Path folder) {
         ClusterShape shape = layout.shape(form);
-        return new FaultCluster(LocalCluster.up(folder, shape), shape);
+        if (isColdArchived) {
+            shape.bucket().archiveIn("cold");
+        }
+        FaultBucket bucket = new FaultBucket(folder, layout == ScenarioClusterShape.ARCHIVE_ON_S3);
+        if (layout == ScenarioClusterShape.ARCHIVE_ON_S3) {
+            shape.bucket().use(bucket.config());
+        }
+        try {
+            return new FaultCluster(LocalCluster.up(folder, shape), shape, bucket);
+        } catch (ClusterException e) {
+            bucket.close();
+            throw e;
+        }
     }
 
     private ScenarioResult skipped(Scenario scenario, String why) {

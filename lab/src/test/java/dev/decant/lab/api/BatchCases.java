@@ -67,6 +67,22 @@ abstract class BatchCases {
     }
 
     @Test
+    void aPlacementWithABucketIsAnArchive() {
+        api.put("/v1/placements/vault", "{'ring':'hot','bucket':'none'}").expect(400, "unknown-bucket");
+        for (String wrong : List.of("'bucket':''", "'profile':'archive'", "'bucket':'main','profile':'cold'")) {
+            api.put("/v1/placements/vault", "{'ring':'hot'," + wrong + "}").expect(400);
+        }
+
+        JsonNode added = api.put("/v1/placements/vault", "{'ring':'hot','bucket':'main'}")
+                .expect(202);
+
+        assertThat(added.get("profile").asText()).isEqualTo("archive");
+        assertThat(added.get("bucket").asText()).isEqualTo("main");
+        api.put("/v1/placements/vault", "{'ring':'hot','profile':'cold'}").expect(409, "placement-exists");
+        api.delete("/v1/placements/vault").expect(202);
+    }
+
+    @Test
     void anotherSiteCanUseANewPlacementAtOnceAndThenItCannotBeRemoved() {
         api.put("/v1/placements/loft", "{'ring':'hot','profile':'cold'}").expect(202);
         sites.last().put("/v1/tables/lodger", "{'placement':'loft','shards':1}").expect(202);

@@ -61,6 +61,21 @@ abstract class BucketContract {
                 .isEmpty();
     }
 
+    /** Only a simulated worker may fetch from the simulated bucket. */
+    void expectFetchesLikeGets() throws IOException {
+        await(bucket().put(folder + "a:b/c.d", bytes(1_000)));
+        for (String name : List.of("a:b/c.d", "none")) {
+            for (int from : List.of(0, 1, 900, 999, 1_000, 1_001)) {
+                assertThat(bucket().fetch(folder + name, from, 100).get().orElse(null))
+                        .isEqualTo(await(bucket().get(folder + name, from, 100)).orElse(null));
+            }
+        }
+        assertThatThrownBy(broken().fetch(folder + "a", 0, 1)::get)
+                .isInstanceOf(Unavailable.class)
+                .hasNoCause()
+                .hasMessageNotContaining("Key");
+    }
+
     @Test
     void anObjectThatIsNotThereIsEmptyAndMayBeDeletedAgain() {
         assertThat(await(bucket().get(folder + "a", 0, 1))).isEmpty();

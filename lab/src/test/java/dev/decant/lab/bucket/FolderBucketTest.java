@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.bucket.BucketConfig;
 import dev.decant.store.port.Bucket;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,5 +53,10 @@ class FolderBucketTest extends BucketContract {
         assertThatThrownBy(() -> BucketConfig.at("http://127.0.0.1:1", "decant", "a", ""))
                 .hasMessageContaining("secretKey");
         assertThatThrownBy(() -> BucketConfig.inFolder("relative")).hasMessageContaining("absolute");
+    }
+
+    @Test
+    void aFetchGivesWhatAGetDoes() throws IOException {
+        expectFetchesLikeGets();
     }
 }

@@ -87,4 +87,9 @@ class S3BucketIT extends BucketContract {
 
         assertThatThrownBy(() -> await(other.get(folder + "a", 0, 1))).hasMessageContaining("NoSuchBucket");
     }
+
+    @Test
+    void aFetchGivesWhatAGetDoes() throws IOException {
+        expectFetchesLikeGets();
+    }
 }

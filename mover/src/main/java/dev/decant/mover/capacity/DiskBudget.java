@@ -27,9 +27,14 @@ public final class DiskBudget {
     /** The placements that take nothing of this site's disks, though their rings have nodes here. */
     private final Set<String> elsewhere = new HashSet<>();
 
+    private final Set<String> archives = new HashSet<>();
+
     /** Placements on one ring each have their own used bytes, and the same free ones. */
     public DiskBudget(List<Placement> placements, Map<String, Disk> disks) {
         for (Placement placement : placements) {
+            if (placement.isArchive()) {
+                archives.add(placement.name());
+            }
             if (!placement.sites().isEmpty() && !disks.containsKey(placement.name())) {
                 elsewhere.add(placement.name());
             }
@@ -56,7 +61,7 @@ public final class DiskBudget {
         return capacity(placement)
                 .map(all -> (requireNonNull(free.get(ring)) - (long) (Seating.Host.SPARE * all))
                         / requireNonNull(copies.get(ring)))
-                .map(room -> Math.max(0, room - promised.getOrDefault(ring, 0L)))
+                .map(room -> Math.max(0, room - promised.getOrDefault(ring, 0L)) * bytesForOneKept(placement))
                 .orElse(Long.MAX_VALUE);
     }
 
@@ -74,6 +79,10 @@ public final class DiskBudget {
     }
 
     public void promise(String placement, long bytes) {
-        promised.merge(PlacementName.parse(placement).ring(), bytes, Long::sum);
+        promised.merge(PlacementName.parse(placement).ring(), bytes / bytesForOneKept(placement), Long::sum);
+    }
+
+    private int bytesForOneKept(String placement) {
+        return archives.contains(placement) ? Placement.ARCHIVED_FOR_ONE_KEPT : 1;
     }
 }

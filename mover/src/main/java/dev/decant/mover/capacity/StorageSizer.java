@@ -54,10 +54,18 @@ public final class StorageSizer {
                                 .thenApply(bytes -> GroupChooser.seat(
                                         made,
                                         seating,
-                                        bytes,
+                                        bytesOnANode(made.placement(), bytes),
                                         isSplit,
                                         ports.loop().random())))
                         .orElse(CompletableFuture.completedFuture(made)));
+    }
+
+    private long bytesOnANode(String placement, long bytes) {
+        return placements.all().stream()
+                .filter(it -> it.name().equals(placement))
+                .findFirst()
+                .map(it -> it.bytesOnANode(bytes))
+                .orElse(bytes);
     }
 
     private CompletableFuture<Long> sizeIfPrompt(Optional<Storage> storage) {

@@ -4,6 +4,7 @@ import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.support.RecordCodec;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where storages can be kept.
@@ -20,6 +21,9 @@ public record Placement(
     /** Of a short name. */
     public static final String NAME = "(?!catalog)[a-z][a-z0-9-]{0,39}";
 
+    /** An archive's node keeps less than this share. The rest is for later writes. */
+    public static final int ARCHIVED_FOR_ONE_KEPT = 50;
+
     /** What a placement's replicas are tuned for. */
     public enum Profile {
         /** A point read unpacks as little as it can. */
@@ -28,6 +32,18 @@ public record Placement(
         COLD,
         /** The rows that a move brings lie in a bucket. */
         ARCHIVE;
+
+        /** @throws IllegalArgumentException unless what an operator has given of the two goes together */
+        public static void requireFits(@Nullable Profile profile, @Nullable String bucket) {
+            if (bucket != null && bucket.isEmpty()) {
+                throw new IllegalArgumentException("a placement's bucket must be one that the topology names");
+            } else if (profile != null && (profile == ARCHIVE) != (bucket != null)) {
+                throw new IllegalArgumentException(
+                        bucket == null
+                                ? "the profile archive needs a bucket"
+                                : "a placement with a bucket has the profile archive");
+            }
+        }
 
         @Override
         public String toString() {
@@ -45,6 +61,11 @@ public record Placement(
 
     public boolean isArchive() {
         return !bucket.isEmpty();
+    }
+
+    /** About what one replica keeps on its node of a table that moves here, with no hope of compression. */
+    public long bytesOnANode(long tableBytes) {
+        return isArchive() ? tableBytes / ARCHIVED_FOR_ONE_KEPT : tableBytes;
     }
 
     public Profile profile() {

@@ -125,7 +125,8 @@ public final class PlacementRegistry {
         return opened().filter(it -> model.sites().isEmpty() || it.hasSitesOf(model))
                 .min(Comparator.<Placement, Boolean>comparing(it -> !it.hasSitesOf(model))
                         .thenComparing(it -> !it.isCalled(model.shortName()))
-                        .thenComparing(it -> it.profile() != model.profile()))
+                        .thenComparing(it -> it.profile() != model.profile())
+                        .thenComparing(Placement::isArchive))
                 .map(Placement::name);
     }
 

@@ -68,15 +68,7 @@ public final class BackupCommands {
     }
 
     private CompletableFuture<Void> admit(String bucket, String what) {
-        if (!buckets.byName().containsKey(bucket)) {
-            throw new RequestRefused(
-                    RequestRefused.Kind.INVALID,
-                    "unknown-bucket",
-                    buckets.byName().isEmpty()
-                            ? "this cluster's topology names no bucket"
-                            : "the buckets are "
-                                    + String.join(", ", buckets.byName().keySet()));
-        }
+        buckets.requireKnown(bucket);
         return settings.siteRegistry()
                 .ensureLoaded()
                 .thenRun(settings.siteRegistry()::requireNotRetired)

@@ -1,5 +1,6 @@
 package dev.decant.operations.plan;
 
+import dev.decant.mover.config.Placement;
 import dev.decant.protocol.port.Capacity;
 import dev.decant.store.format.Group;
 import java.util.HashMap;
@@ -15,6 +16,9 @@ final class DiskCosts {
 
     private static final double COLD = 0.45;
 
+    /** Of its nodes' disks. What the bucket takes is not counted. */
+    private static final double ARCHIVE = 0.005;
+
     private final TableSurvey survey;
     private final Map<String, Double> costs = new HashMap<>();
 
@@ -23,23 +27,31 @@ final class DiskCosts {
     }
 
     long savedBy(long bytes, String from, String to) {
-        return isCold(from) == isCold(to) ? 0 : Math.round(bytes * (costOf(from) - costOf(to)));
+        return profileOf(from) == profileOf(to) ? 0 : Math.round(bytes * (costOf(from) - costOf(to)));
     }
 
-    /** The disks of a placement that retains old copies say nothing of its tables. */
+    /** The disks of a placement that retains old copies say nothing of its tables, nor do an archive's, which have mostly logs and later writes. */
     private double costOf(String placement) {
         return costs.computeIfAbsent(placement, first -> {
             Capacity.Disk disk = survey.disks().get(placement);
             long bytes = survey.bytesIn(placement);
             boolean isAtRest = survey.storages().getOrDefault(placement, 0)
                     <= survey.tablesIn(placement).size();
-            return disk != null && bytes >= ENOUGH_BYTES && isAtRest
+            return disk != null
+                            && bytes >= ENOUGH_BYTES
+                            && isAtRest
+                            && profileOf(placement) != Placement.Profile.ARCHIVE
                     ? (double) disk.usedBytes() / bytes
-                    : (disk == null ? Group.FULL_SEATS : disk.copies()) * (isCold(placement) ? COLD : HOT);
+                    : (disk == null ? Group.FULL_SEATS : disk.copies())
+                            * switch (profileOf(placement)) {
+                                case HOT -> HOT;
+                                case COLD -> COLD;
+                                case ARCHIVE -> ARCHIVE;
+                            };
         });
     }
 
-    private boolean isCold(String placement) {
-        return survey.placements().stream().anyMatch(it -> it.name().equals(placement) && it.cold());
+    private Placement.Profile profileOf(String placement) {
+        return survey.placement(placement).profile();
     }
 }

@@ -51,11 +51,11 @@ public final class MoveAdvisor {
 
     /**
      * Evens out the rings of the placements that are alike, by their disks, and then the machines of each ring. To change a table's
-     * profile is to archive it, and only an operator changes its sites.
+     * profile is to archive it, and only an operator changes its sites. An archive's tables take next to nothing of the disks.
      */
     public PlanProposal rebalance() {
         for (List<String> peers : survey.placements().stream()
-                .filter(it -> !it.closed())
+                .filter(it -> !it.closed() && !it.isArchive())
                 .map(one -> open(one::isLike))
                 .filter(it -> !it.isEmpty())
                 .distinct()
@@ -64,7 +64,7 @@ public final class MoveAdvisor {
                 proposal.note("%s is the only %s placement%s, so it has none to share with"
                         .formatted(
                                 peers.get(0),
-                                placement(peers.get(0)).cold() ? "cold" : "hot",
+                                placement(peers.get(0)).profile(),
                                 placement(peers.get(0)).sites().isEmpty() ? "" : " in its sites"));
             } else if (oneOfEachRing(peers).size() == 1) {
                 proposal.note("%s share the disks of ring %s, so no move between them would free any"
@@ -157,7 +157,7 @@ public final class MoveAdvisor {
         return proposal;
     }
 
-    /** Brings back the tables on cold placements that have over so many requests a second. */
+    /** Brings back the tables on cold placements and archives that have over so many requests a second. */
     public PlanProposal warm(long rate, Optional<String> to) {
         Optional<String> named = to.map(this::requireOpen);
         for (Table table : largestFirst(it -> placementOf(it).cold()
@@ -175,9 +175,13 @@ public final class MoveAdvisor {
 
     public PlanProposal archive(Duration idle, Optional<String> to) {
         Optional<String> named = to.map(this::requireOpen);
+        boolean isToBucket =
+                named.filter(it -> survey.placement(it).isArchive()).isPresent();
         Predicate<Table> archived =
                 table -> named.equals(Optional.of(table.primary().placement()))
-                        || placementOf(table).cold();
+                        || (isToBucket
+                                ? placementOf(table).isArchive()
+                                : placementOf(table).cold());
         if (!survey.silentSites().isEmpty()) {
             proposal.note("no table counts as idle, as there is no word from the servers of "
                     + String.join(", ", survey.silentSites()));
@@ -194,13 +198,21 @@ public final class MoveAdvisor {
     }
 
     private void proposeProfile(Table table, Optional<String> named, boolean cold, String why, MoveReason reason) {
-        List<String> targets =
-                named.map(List::of).orElseGet(() -> open(it -> it.cold() == cold && it.hasSitesOf(placementOf(table))));
+        List<String> targets = named.map(List::of)
+                .orElseGet(() -> onNodesIfAny(open(it -> it.cold() == cold && it.hasSitesOf(placementOf(table)))));
         if (targets.isEmpty() && !open(it -> it.cold() == cold).isEmpty()) {
             proposal.leaveOut(table, "no " + (cold ? "cold" : "hot") + " placement is in the same sites");
         } else {
             proposeAny(table, targets, why, reason);
         }
+    }
+
+    /** An archive answers ten times more slowly, so it gets tables only if it is named, or there is no other. */
+    private List<String> onNodesIfAny(List<String> placements) {
+        List<String> onNodes = placements.stream()
+                .filter(it -> !survey.placement(it).isArchive())
+                .toList();
+        return onNodes.isEmpty() ? placements : onNodes;
     }
 
     /** To placements in the same sites, and of the same profile where there are any. */
@@ -213,7 +225,9 @@ public final class MoveAdvisor {
         List<String> alike = open(it -> !it.equals(drained) && it.isLike(drained));
         List<String> targets = to.map(this::requireOpen)
                 .map(List::of)
-                .orElseGet(() -> alike.isEmpty() ? open(it -> !it.equals(drained) && it.hasSitesOf(drained)) : alike);
+                .orElseGet(() -> alike.isEmpty()
+                        ? onNodesIfAny(open(it -> !it.equals(drained) && it.hasSitesOf(drained)))
+                        : alike);
         for (Table table : largestFirst(it -> placementOf(it).isCalled(name))) {
             proposeAny(table, targets, "from " + name, MoveReason.misplaced(table.primary()));
         }
@@ -266,7 +280,7 @@ public final class MoveAdvisor {
     }
 
     private void count(String placement, long bytes) {
-        bytesByRing.merge(ringOf(placement), bytes, Long::sum);
+        bytesByRing.merge(ringOf(placement), survey.placement(placement).bytesOnANode(bytes), Long::sum);
     }
 
     private static String ringOf(String placement) {
@@ -300,11 +314,7 @@ public final class MoveAdvisor {
     }
 
     private Placement placementOf(Table table) {
-        String name = table.primary().placement();
-        return survey.placements().stream()
-                .filter(it -> it.name().equals(name))
-                .findFirst()
-                .orElse(new Placement(name, false, true));
+        return survey.placement(table.primary().placement());
     }
 
     private Placement placement(String name) {

@@ -116,7 +116,7 @@ public final class PolicyBook {
         PlanGoal.require(
                 policy.goal().kind() != PlanGoal.Kind.WARM || !placement.cold(),
                 "to",
-                "must not be a cold placement, as warm takes tables off those");
+                "must not be a cold placement or an archive, as warm takes tables off those");
     }
 
     /** Harmless to repeat, but a name that no policy has ever had is a mistake. */

@@ -380,8 +380,10 @@ final class RingBalancer {
         return requireNonNull(machines.get(host.name()));
     }
 
+    /** An archive's tables are left out, as their bytes are not on its machines. */
     private boolean isOnRing(String placement) {
         return PlacementName.parse(placement).ring().equals(ring)
-                && survey.seatings().containsKey(placement);
+                && survey.seatings().containsKey(placement)
+                && !survey.placement(placement).isArchive();
     }
 }

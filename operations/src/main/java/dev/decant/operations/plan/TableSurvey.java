@@ -98,4 +98,12 @@ public record TableSurvey(
                 .sorted(Comparator.comparingLong(Table::bytes).reversed().thenComparing(Table::name))
                 .toList();
     }
+
+    /** By its full name. One that is not known counts as hot, and closed. */
+    Placement placement(String name) {
+        return placements.stream()
+                .filter(it -> it.name().equals(name))
+                .findFirst()
+                .orElse(new Placement(name, false, true));
+    }
 }

@@ -3,6 +3,7 @@ package dev.decant.operations.role;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.PlacementRegistry;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
@@ -39,7 +40,8 @@ public record ClusterFounder(StoreClient store) {
 
     /** The placement with its groups, for {@link PlacementRegistry#add}. One that has been there before keeps its own. */
     public CompletableFuture<Placement> withGroups(Placement placement) {
-        return MetadataReads.line(this::settle, placement.name())
+        return (placement.isArchive() ? store.level().require(FormatLevel.V6, "an archive") : Async.done())
+                .thenCompose(allowed -> MetadataReads.line(this::settle, placement.name()))
                 .thenCompose(row -> row.map(it -> Placement.of(it.key(), it.value()))
                         .filter(it -> it.sites().equals(placement.sites())
                                 && it.bucket().equals(placement.bucket()))

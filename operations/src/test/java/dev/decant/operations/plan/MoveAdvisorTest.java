@@ -125,6 +125,29 @@ class MoveAdvisorTest {
     }
 
     @Test
+    void anArchiveGetsTablesIfItIsNamedOrThereIsNoOtherAndNeedsLittleDisk() {
+        placement("hot", 1000 * GB);
+        placements.add(new Placement("attic", false, false).inBucket("main"));
+        disks.put("attic", new Disk(0, 100 * GB, 3));
+        table("huge", "hot", 1, 1000 * GB, 0, 40);
+        disks.put("hot", new Disk(2100 * GB, 1000 * GB, 3));
+        table("busy", "attic", 1, GB, 11, 0);
+        assertThat(moves(advisor().archive(Duration.ofDays(30), Optional.empty())))
+                .containsExactly("huge attic");
+        assertThat(moves(advisor().warm(10, Optional.empty()))).containsExactly("busy hot");
+
+        placement("cold", 9000 * GB);
+        table("cool", "cold", 1, 100 * GB, 0, 40);
+        disks.put("cold", new Disk(130 * GB, 9000 * GB, 3));
+        assertThat(moves(advisor().archive(Duration.ofDays(30), Optional.empty())))
+                .containsExactly("huge cold");
+        assertThat(moves(advisor().drain("hot", Optional.empty()))).containsExactly("huge cold");
+        PlanProposal named = advisor().archive(Duration.ofDays(30), Optional.of("attic"));
+        assertThat(moves(named)).containsExactly("huge attic", "cool attic");
+        assertThat(named.toText("b", Duration.ZERO)).contains("this saves about 2.2 TB of disk in each site");
+    }
+
+    @Test
     void drainsIntoItsLikeOrElseAnywhere() {
         placement("hot", 1000 * GB);
         table("a", "hot", 1, GB, 0, 0);

@@ -15,6 +15,7 @@ import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
+import dev.decant.store.port.Buckets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,10 +25,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Listing placements, and adding and removing them while the cluster runs. */
-public record PlacementRoutes(PlanCommands plans, Function<Placement, CompletableFuture<Placement>> prepare)
+public record PlacementRoutes(
+        PlanCommands plans, Buckets buckets, Function<Placement, CompletableFuture<Placement>> prepare)
         implements RouteGroup {
 
-    record Wanted(String ring, Profile profile, @Nullable List<String> sites) {
+    record Wanted(
+            String ring,
+            @Nullable Profile profile,
+            @Nullable List<String> sites,
+            @Nullable String bucket) {
         Wanted {
             if (ring == null || !ring.matches("[\\w.-]{1,64}")) {
                 throw new IllegalArgumentException("give \"ring\": the name of a ring");
@@ -42,18 +48,21 @@ public record PlacementRoutes(PlanCommands plans, Function<Placement, Completabl
                 throw new IllegalArgumentException(
                         "\"sites\" must name one or more sites, each once; leave it out for every site");
             }
-            profile = requireNonNullElse(profile, Profile.HOT);
+            Profile.requireFits(profile, bucket);
         }
 
         Placement named(String name) {
             return new Placement(new PlacementName(name, ring).fullName(), profile == Profile.COLD, false)
-                    .onlyIn(requireNonNullElse(sites, List.of()));
+                    .onlyIn(requireNonNullElse(sites, List.of()))
+                    .inBucket(requireNonNullElse(bucket, ""));
         }
     }
 
     record Shown(
             String name,
             String ring,
+            String profile,
+            @Nullable String bucket,
             @Nullable List<String> sites,
             String state,
             int tables,
@@ -65,6 +74,8 @@ public record PlacementRoutes(PlanCommands plans, Function<Placement, Completabl
             return new Shown(
                     placement.shortName(),
                     placement.ring(),
+                    placement.profile().toString(),
+                    placement.isArchive() ? placement.bucket() : null,
                     placement.sites().isEmpty() ? null : placement.sites(),
                     placement.closed() ? "closed" : "ready",
                     survey.tablesIn(placement.name()).size(),
@@ -96,6 +107,9 @@ public record PlacementRoutes(PlanCommands plans, Function<Placement, Completabl
     private CompletableFuture<Reply> add(ApiCall call) {
         String name = checkedName(call.path("name"));
         Placement wanted = call.body(Wanted.class).named(name);
+        if (wanted.isArchive()) {
+            buckets.requireKnown(wanted.bucket());
+        }
         PlacementRegistry placements = plans.placements();
         return placements
                 .requireCompatible(wanted)

@@ -56,8 +56,9 @@ public final class RequestRules {
                 name, constant(role, Role.class), prefix == null ? "" : ApiCall.tableName(prefix), expiresIn, rate);
     }
 
-    public static void placement(String name, String ring, String profile, @Nullable List<String> sites) {
-        new PlacementRoutes.Wanted(ring, constant(profile, Profile.class), sites)
+    public static void placement(
+            String name, String ring, String profile, @Nullable List<String> sites, @Nullable String bucket) {
+        new PlacementRoutes.Wanted(ring, constant(profile, Profile.class), sites, bucket)
                 .named(PlacementRoutes.checkedName(name));
     }
 

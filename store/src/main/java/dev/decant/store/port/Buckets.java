@@ -1,5 +1,6 @@
 package dev.decant.store.port;
 
+import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.Unavailable;
 import java.util.Collections;
 import java.util.SortedMap;
@@ -25,6 +26,18 @@ public record Buckets(SortedMap<String, Bucket> byName, Compressor compressor) {
 
         /** Only for bytes whose checksum is right. */
         byte[] expand(byte[] shrunk, int plainBytes);
+    }
+
+    /** For a name that an operator has given. */
+    public void requireKnown(String name) {
+        if (!byName.containsKey(name)) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.INVALID,
+                    "unknown-bucket",
+                    byName.isEmpty()
+                            ? "this cluster's topology names no bucket"
+                            : "the buckets are " + String.join(", ", byName.keySet()));
+        }
     }
 
     /** Other processes may have been configured already, so a lack is no refusal. */

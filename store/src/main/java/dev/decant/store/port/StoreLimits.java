@@ -16,6 +16,11 @@ public interface StoreLimits {
         return Duration.ofMillis(8);
     }
 
+    /** The same for an archive, whose every read waits for a bucket. */
+    default Duration archiveHedgeAfter() {
+        return Duration.ofSeconds(1);
+    }
+
     /** How long a proposer may keep its turn at a key, while others wait. */
     default Duration turnLasts() {
         return Duration.ofMillis(500);

@@ -1,6 +1,7 @@
 package dev.decant.store.quorum;
 
 import dev.decant.store.format.Holder;
+import java.time.Duration;
 import java.util.List;
 
 /** Asks the third replica in place of one that keeps a read waiting, which {@link ReplicaChoice} did not foresee. */
@@ -14,9 +15,9 @@ final class Hedges {
     /** Apart, as every read of another site's replicas is slow at both. */
     private final HedgeAllowance pastBoth = new HedgeAllowance();
 
-    Hedges(Polling shared) {
+    Hedges(Polling shared, Duration after) {
         this.shared = shared;
-        this.slow = new Watches(shared.loop(), shared.limits().hedgeAfter());
+        this.slow = new Watches(shared.loop(), after);
     }
 
     /** @param isTimed whether the nodes' paces show by themselves who is late with this read */

@@ -27,4 +27,9 @@ record Polling(
                 new Watches(loop, limits.retryAfter()),
                 new MissedTime(loop::nanos));
     }
+
+    /** The same, but that it judges the nodes' paces by itself. */
+    Polling apart() {
+        return new Polling(loop, groups, limits, new ReplicaChoice(loop::nanos), silent, troubled, time);
+    }
 }

@@ -30,6 +30,11 @@ public final class Quorums {
     private final Polling polling;
     private final Hedges hedges;
 
+    /** An archive's answers are as slow as its bucket, and fail with it. That must not change whom other tables' reads ask. */
+    private final Polling pollingOfArchives;
+
+    private final Hedges hedgesOfArchives;
+
     public Quorums(ProtocolLoop loop, Peers peers, GroupViews groups, StoreLimits limits, ClusterLevel level) {
         this.level = level;
         this.loop = loop;
@@ -38,7 +43,9 @@ public final class Quorums {
         this.groups = groups;
         this.limits = limits;
         this.polling = new Polling(loop, groups, limits);
-        this.hedges = new Hedges(polling);
+        this.hedges = new Hedges(polling, limits.hedgeAfter());
+        this.pollingOfArchives = polling.apart();
+        this.hedgesOfArchives = new Hedges(pollingOfArchives, limits.archiveHedgeAfter());
     }
 
     /** From now on a replica on this host is the first to be asked, so that its documents cross no network. */
@@ -119,7 +126,7 @@ public final class Quorums {
     private <A> CompletableFuture<List<Answer<A>>> askAll(
             long group, String site, boolean isRepeatable, Poll.Asker<A> ask) {
         return atHost(group, site, (view, host) -> {
-            Poll<A> poll = new Poll<>(polling, view, host, view.candidatesIn(host), isRepeatable, ask);
+            Poll<A> poll = new Poll<>(pollingOf(view), view, host, view.candidatesIn(host), isRepeatable, ask);
             poll.askRest();
             return poll.quorum;
         });
@@ -133,13 +140,14 @@ public final class Quorums {
      */
     public <Q extends Record, A extends Record> CompletableFuture<List<Answer<A>>> askFew(
             long group, long affinity, Call<Q, A> call, Q request, Q brief) {
-        boolean isSmall =
+        boolean hasFewKeys =
                 request instanceof ReplicaCalls.Read read && read.keys().size() <= SMALL_READ_KEYS;
         return atHost(group, peers.site(), (view, host) -> {
             List<Holder> order = view.candidatesIn(host);
-            int atOnce = polling.choice().arrange(order, view.quorum(), affinity, isSmall);
-            Poll<A> poll =
-                    new Poll<>(polling, view, host, order, isRepeatable(call), (holder, turn, evenIfUnfilled) -> {
+            boolean isSmall = hasFewKeys && !view.isArchive();
+            int atOnce = pollingOf(view).choice().arrange(order, view.quorum(), affinity, isSmall);
+            Poll<A> poll = new Poll<>(
+                    pollingOf(view), view, host, order, isRepeatable(call), (holder, turn, evenIfUnfilled) -> {
                         CompletableFuture<Answer<A>> answer = peers.call(
                                 holder,
                                 call,
@@ -149,10 +157,14 @@ public final class Quorums {
                     });
             poll.askUpTo(atOnce);
             if (!poll.hasAskedAll()) {
-                hedges.watch(poll, isSmall);
+                (view.isArchive() ? hedgesOfArchives : hedges).watch(poll, isSmall);
             }
             return poll.quorum;
         });
+    }
+
+    private Polling pollingOf(Group group) {
+        return group.isArchive() ? pollingOfArchives : polling;
     }
 
     private <T> CompletableFuture<T> timed(Holder holder, CompletableFuture<T> answer) {

@@ -14,7 +14,9 @@ import dev.decant.store.call.Call;
 import dev.decant.store.call.Handlers;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.Tag;
+import dev.decant.store.format.Tagged;
 import dev.decant.store.port.Bucket;
+import dev.decant.store.port.Disk;
 import dev.decant.store.port.Network;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +38,9 @@ import java.util.function.Supplier;
  */
 public final class Archive {
     /** A piece takes the heap as rows, as blocks, and as the object that is read back. */
-    private static final int HEAP_A_BYTE_OF_FILES = 6;
+    private static final int HEAP_FOR_A_BYTE = 3;
+
+    private static final int LEAST_BLOCKS_IN_A_FILE = 8;
 
     record AskBlocks(
             @Tag(1) Shard shard, @Tag(2) Key first, @Tag(3) Key last) {
@@ -96,12 +100,16 @@ public final class Archive {
         loader.fills().hasLoaded(shard);
         Optional<WorkPriority> begun = pace.map(WorkPriority::onceBegun);
         RowRoom.Share room = core.room().shareForArchiving(pace);
-        long bytes =
-                HEAP_A_BYTE_OF_FILES * parcels.stream().mapToLong(Parcel::bytes).sum();
-        return room.await(bytes)
+        // Files do not tell how large their rows are.
+        long bytes = parcels.isEmpty() ? Rows.weight(loose) : core.limits().fetchedPieceBytes();
+        return room.await(HEAP_FOR_A_BYTE * bytes)
                 // A shard must have its record before it has an object, or nobody would ever delete that.
                 .thenCompose(granted -> core.queue().submit(commit -> commit.know(shard)))
                 .thenCompose(known -> loader.at(begun, () -> rowsOf(shard, parcels, loose)))
+                .thenApply(rows -> {
+                    room.shrinkTo(HEAP_FOR_A_BYTE * Rows.weight(rows));
+                    return rows;
+                })
                 .thenCompose(rows -> rows.isEmpty() || isSealed(shard)
                         ? Async.done()
                         : store(shard, rows, begun)
@@ -183,7 +191,7 @@ public final class Archive {
     private CompletableFuture<Void> upload(Shard shard, ObjectBuilder.Built object) {
         Bucket bucket = bucket();
         Supplier<CompletableFuture<Boolean>> isThere = () -> core.workers()
-                .now(() -> bucket.fetch(object.name(), 0, object.bytes().length + 1)
+                .now(() -> bucket.fetch(object.name(), 0, object.bytes().length)
                         .get()
                         .filter(it -> Arrays.equals(it, object.bytes()))
                         .isPresent());
@@ -214,9 +222,27 @@ public final class Archive {
                 })
                 .thenCompose(isVacant -> !isVacant
                         ? CompletableFuture.completedFuture(false)
-                        : core.queue()
-                                .submit(WriteQueue.Kind.FILL, List.of(), 0, commit -> commit.refer(ask.shard, blocks))
-                                .thenApply(synced -> true));
+                        : write(ask.shard, blocks).thenApply(synced -> true));
+    }
+
+    /** Many go in a file, where their object's name takes no room. The write-ahead log would keep them at five times the size. */
+    private CompletableFuture<Void> write(Shard shard, List<Block> blocks) {
+        List<Disk.Entry> entries = blocks.stream()
+                .map(it -> new Disk.Entry(Layout.blockKey(it.last()), Tagged.encode(it)))
+                .sorted(Comparator.comparing(Disk.Entry::key, Arrays::compareUnsigned))
+                .toList();
+        if (entries.size() < LEAST_BLOCKS_IN_A_FILE) {
+            return core.queue().submit(WriteQueue.Kind.FILL, List.of(), 0, commit -> commit.refer(shard, entries));
+        }
+        return core.workers()
+                .now(() -> core.disk().stage(entries))
+                .thenCompose(file -> core.queue().betweenSyncs(() -> {
+                    if (!isSealed(shard)) {
+                        return core.disk().ingest(List.of(file));
+                    }
+                    file.discard();
+                    return Async.done();
+                }));
     }
 
     private boolean isSealed(Shard shard) {

@@ -5,7 +5,6 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
-import dev.decant.store.archive.Block;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Provenance;
@@ -15,6 +14,7 @@ import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.format.Term;
+import dev.decant.store.port.Disk;
 import dev.decant.store.port.Disk.Column;
 import dev.decant.store.port.DiskBatch;
 import dev.decant.store.replica.PendingRows.Place;
@@ -125,10 +125,10 @@ final class Commit {
     }
 
     /** Like the rows of a fill, they are dropped if the shard is sealed. */
-    void refer(Shard shard, List<Block> blocks) {
+    void refer(Shard shard, List<Disk.Entry> blocks) {
         if (!isSealed(shard)) {
             know(shard);
-            blocks.forEach(it -> batch.put(Column.ROWS, Layout.blockKey(it.last()), Tagged.encode(it)));
+            blocks.forEach(it -> batch.put(Column.ROWS, it.key(), it.value()));
         }
     }
 

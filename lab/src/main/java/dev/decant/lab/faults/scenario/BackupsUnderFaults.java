@@ -17,10 +17,6 @@ import dev.decant.lab.history.Outcome;
 import dev.decant.lab.history.Verb;
 import dev.decant.lab.load.Move;
 import dev.decant.lab.load.ReviewDocuments;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -126,9 +122,7 @@ public final class BackupsUnderFaults {
     }
 
     private void makePointAcrossAnOutage() {
-        Path bucket = run.cluster().dir().resolve("bucket");
-        Path away = bucket.resolveSibling("bucket-away");
-        rename(bucket, away);
+        run.faultCluster().bucket().setAway(true);
         makePoint(() -> {
             try {
                 run.await(
@@ -136,17 +130,9 @@ public final class BackupsUnderFaults {
                         () -> backups.points(BACKUP).stream()
                                 .anyMatch(it -> String.valueOf(it.waitingFor()).contains("bucket main")));
             } finally {
-                rename(away, bucket);
+                run.faultCluster().bucket().setAway(false);
             }
         });
-    }
-
-    private static void rename(Path from, Path to) {
-        try {
-            Files.move(from, to);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     /** In each site in turn. */
