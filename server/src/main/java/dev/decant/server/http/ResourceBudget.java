@@ -24,6 +24,12 @@ final class ResourceBudget {
     /** A longer line is an overload and not a burst. Kept waiting, it would outlast the overload by the whole patience. */
     private static final int LONGEST_BURST = 128;
 
+    /**
+     * So many are turned away from a full line between two looks, and further ones join it. A refusal costs the loop nearly as much as an
+     * answer, so clients that come straight back would else take most of it from the work. Journal 4462.
+     */
+    static final int REFUSALS_A_LOOK = 128;
+
     private static final Duration OVERLOAD_PATIENCE = Duration.ofSeconds(1);
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
@@ -44,6 +50,7 @@ final class ResourceBudget {
     private long size;
     private long taken;
     private long roomMadeAt;
+    private int refusals;
     private boolean watching;
 
     /** @param makeRoom ends one request that holds some of this and only waits for its client, if there is one */
@@ -62,7 +69,8 @@ final class ResourceBudget {
             return GRANTED;
         }
         Queue<Waiter> line = lines.computeIfAbsent(token, first -> new ArrayDeque<>());
-        if (line.size() >= LONGEST_LINE) {
+        if (line.size() >= LONGEST_LINE && refusals < REFUSALS_A_LOOK) {
+            refusals++;
             return CompletableFuture.failedFuture(refusal());
         }
         Waiter waiter = new Waiter(amount, loop.nanos(), new CompletableFuture<>());
@@ -143,6 +151,7 @@ final class ResourceBudget {
         watching = true;
         loop.after(LOOK_EVERY, () -> {
             watching = false;
+            refusals = 0;
             lines.values().forEach(this::refuseTheLate);
             serveLines();
             watchLines();

@@ -28,6 +28,17 @@ class ResourceBudgetTest {
     }
 
     @Test
+    void aFullLineRefusesOnlySoManyAtOnceAndTheOthersAfterASecond() {
+        List<CompletableFuture<Void>> calls = take(5_000);
+        assertThat(calls).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(ResourceBudget.REFUSALS_A_LOOK);
+
+        loop.pass(Duration.ofMillis(100));
+        assertThat(take(1)).allMatch(CompletableFuture::isCompletedExceptionally);
+        loop.pass(Duration.ofMillis(1_100));
+        assertThat(calls.stream().filter(call -> !call.isDone())).hasSizeLessThanOrEqualTo(128);
+    }
+
+    @Test
     void aTokenWaitsForOneTurnOfEachOther() {
         take(50);
         CompletableFuture<Void> newcomer = budget.take("other", 1);
