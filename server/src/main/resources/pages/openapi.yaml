@@ -14,7 +14,7 @@ info:
     Nothing that a request asks for is silently ignored. A query parameter or field that is unknown or repeated gets a `400`, as do a body where none is taken, and a condition that the call does not list. So do `Content-Encoding`, a digest of the body, a patch's `Content-Type` on another call, trailers, and any `Transfer-Encoding` but `chunked`.
     Writes to documents, `POST /v1/tokens`, repairs, pauses, resumes, holds, limits and changes of placements take effect each time that they are sent, and so refuse an `Idempotency-Key`. To make all tries of a write one, reserve its version first.
 
-    A call on one document may carry `Decant-Beside: ?`. If its token has no prefix, the answer may then have `Decant-Beside: FROM TO HOST,HOST SEPARATOR`: the hosts of the replicas for the hashes from FROM up to TO, in hex. A key's hash is the top 62 bits of the SHA-256 of its text up to the table's separator, which is form-encoded here if there is one. A server on one of those hosts uses the network less, but any server takes any key.
+    A call on one document may carry `Decant-Beside: ?`. If its token has no prefix, the answer may then have `Decant-Beside: FROM TO HOST,HOST SEPARATOR`: the hosts of the replicas for the hashes from FROM up to TO, in hex. A key's hash is the top 62 bits of the SHA-256 of its text up to the table's separator, which is form-encoded here if there is one. With `*` in place of `?`, up to 15 more of the table's ranges may follow, each behind a `;`. A server on one of those hosts uses the network less, but any server takes any key.
 
     Every `GET` also answers `HEAD`. Every answer has a `Date`, and all but the static pages have `Cache-Control: no-store`. An `Idempotency-Key` is the same key with or without double quotes.
 

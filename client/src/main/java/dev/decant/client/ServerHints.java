@@ -1,5 +1,6 @@
 package dev.decant.client;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
@@ -15,9 +16,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.regex.Matcher;
@@ -28,30 +27,82 @@ import java.util.regex.Pattern;
  * It is only a hint: any server takes any key. {@link DecantClient} uses it by itself.
  */
 public final class ServerHints {
-    /** A request asks with {@link #ASK}. The answer is {@code FROM TO HOST,HOST,... SEPARATOR}, for a range of hashes. */
+    /**
+     * A request asks with {@link Hint#question}. The answer is {@code FROM TO HOST,HOST,... SEPARATOR} for the key's range of hashes, and
+     * perhaps for more of the table's, each behind a semicolon.
+     */
     public static final String HEADER = "Decant-Beside";
 
-    public static final String ASK = "?";
+    private static final String ONE_RANGE = "?";
+    private static final String MANY_RANGES = "*";
 
     private static final Pattern FORM =
             Pattern.compile("([0-3][0-9a-f]{15}) ([0-4][0-9a-f]{15}) (\\S+) ?((?:[\\w.*+-]|%\\p{XDigit}{2}){0,1000}+)");
     private static final long FRESH_NANOS = Duration.ofSeconds(30).toNanos();
-    private static final int MOST_RANGES = 200_000;
+    private static final int MOST_RANGES = 500_000;
+    private static final int MOST_HOST_LISTS = 20_000;
     private static final int RECENT_KEYS = 16;
 
-    /** @param servers the one to prefer comes first. None if nothing is known, or no server is there */
-    public record Hint(List<URI> servers, boolean shouldAsk) {
-        public static final Hint NONE = new Hint(List.of(), false);
-        private static final Hint UNKNOWN = new Hint(List.of(), true);
+    /**
+     * @param servers the one to prefer comes first. None if nothing is known, or no server is there
+     * @param question what to send in {@link #HEADER}, or empty
+     */
+    public record Hint(List<URI> servers, String question) {
+        public static final Hint NONE = new Hint(List.of(), "");
+
+        /** Among many tables, most requests that miss their server are a table's first few. */
+        private static final Hint UNKNOWN = new Hint(List.of(), MANY_RANGES);
+
+        public boolean shouldAsk() {
+            return !question.isEmpty();
+        }
     }
 
-    private record Range(long to, List<URI> servers, long learntAt) {}
+    private record Range(long from, long to, List<URI> servers, long learntAt) {}
 
-    private record Ranges(String separator, NavigableMap<Long, Range> byStart) {}
+    /** @param ranges ascending. The list never changes */
+    private record Ranges(String separator, List<Range> ranges) {
+        @Nullable
+        Range of(long hash) {
+            int low = 0;
+            int high = ranges.size();
+            while (low < high) {
+                int middle = (low + high) >>> 1;
+                Range range = ranges.get(middle);
+                if (hash < range.from) {
+                    high = middle;
+                } else if (hash >= range.to) {
+                    low = middle + 1;
+                } else {
+                    return range;
+                }
+            }
+            return null;
+        }
+
+        /** If the range is not where it was, the table may have moved, and all that was known of it is forgotten. */
+        Ranges with(Range learnt, String itsSeparator) {
+            List<Range> next = new ArrayList<>();
+            for (Range range : separator.equals(itsSeparator) ? ranges : List.<Range>of()) {
+                if (range.to <= learnt.from || range.from >= learnt.to) {
+                    next.add(range);
+                } else if (range.from != learnt.from || range.to != learnt.to || !range.servers.equals(learnt.servers)) {
+                    return new Ranges(itsSeparator, List.of(learnt));
+                }
+            }
+            next.add(learnt);
+            next.sort(Comparator.comparingLong(Range::from));
+            return new Ranges(itsSeparator, List.copyOf(next));
+        }
+    }
 
     private final List<URI> servers;
     private final Map<String, Ranges> byTable = new ConcurrentHashMap<>();
     private final AtomicLongArray recentKeys = new AtomicLongArray(RECENT_KEYS);
+
+    /** A group's shards all have the same hosts, so they share one list of servers. */
+    private final Map<String, List<URI>> byHosts = new HashMap<>();
+
     private int ranges;
 
     public ServerHints(List<URI> servers) {
@@ -67,12 +118,12 @@ public final class ServerHints {
         long hash = ByteBuffer.wrap(sha256((end < 0 ? key : key.substring(0, end)).getBytes(UTF_8)))
                         .getLong()
                 >>> 2;
-        Map.Entry<Long, Range> found = known.byStart.floorEntry(hash);
-        return found == null || hash >= found.getValue().to
+        Range found = known.of(hash);
+        return found == null
                 ? Hint.UNKNOWN
                 : new Hint(
-                        inOrderFor(hash, found.getValue().servers),
-                        System.nanoTime() - found.getValue().learntAt > FRESH_NANOS);
+                        inOrderFor(hash, found.servers),
+                        System.nanoTime() - found.learntAt > FRESH_NANOS ? ONE_RANGE : "");
     }
 
     /**
@@ -95,7 +146,7 @@ public final class ServerHints {
         Map<String, Long> ages = new HashMap<>();
         byTable.forEach((table, known) -> ages.put(
                 table,
-                known.byStart.values().stream()
+                known.ranges.stream()
                         .mapToLong(it -> now - it.learntAt)
                         .min()
                         .orElse(Long.MAX_VALUE)));
@@ -103,42 +154,43 @@ public final class ServerHints {
                 .sorted(Comparator.<String, Long>comparing(ages::get).reversed())
                 .iterator();
         while (ranges > MOST_RANGES / 2 && oldest.hasNext()) {
-            ranges -= byTable.remove(oldest.next()).byStart.size();
+            ranges -= byTable.remove(oldest.next()).ranges.size();
         }
     }
 
     public synchronized void learn(String table, String header) {
-        Matcher parts = FORM.matcher(header);
-        if (!parts.matches() || parts.group(1).compareTo(parts.group(2)) >= 0) {
-            return;
-        }
         if (ranges >= MOST_RANGES) {
             forgetOlderHalf();
         }
-        String separator = URLDecoder.decode(parts.group(4), UTF_8);
-        Ranges known = byTable.get(table);
-        if (known == null || !known.separator.equals(separator)) {
-            ranges -= known == null ? 0 : known.byStart.size();
-            known = new Ranges(separator, new ConcurrentSkipListMap<>());
-            byTable.put(table, known);
+        for (String one : header.split(";", -1)) {
+            Matcher parts = FORM.matcher(one);
+            if (!parts.matches() || parts.group(1).compareTo(parts.group(2)) >= 0) {
+                return;
+            }
+            Range range = new Range(
+                    Long.parseLong(parts.group(1), 16),
+                    Long.parseLong(parts.group(2), 16),
+                    serversOn(parts.group(3)),
+                    System.nanoTime());
+            Ranges known = byTable.getOrDefault(table, new Ranges("", List.of()));
+            Ranges next = known.with(range, URLDecoder.decode(parts.group(4), UTF_8));
+            ranges += next.ranges.size() - known.ranges.size();
+            byTable.put(table, next);
         }
-        NavigableMap<Long, Range> byStart = known.byStart;
-        long from = Long.parseLong(parts.group(1), 16);
-        long to = Long.parseLong(parts.group(2), 16);
-        List<String> hosts = List.of(parts.group(3).split(",", -1));
-        Map<Long, Range> outdated = byStart.subMap(from, to);
-        ranges += 1 - outdated.size();
-        outdated.clear();
-        byStart.put(
-                from,
-                new Range(
-                        to,
-                        servers.stream()
-                                .filter(it -> it.getHost() != null && hosts.contains(it.getHost()))
-                                // Clients may list their servers in any order, and must still choose the same.
-                                .sorted()
-                                .toList(),
-                        System.nanoTime()));
+    }
+
+    private List<URI> serversOn(String hosts) {
+        if (byHosts.size() >= MOST_HOST_LISTS) {
+            byHosts.clear();
+        }
+        return byHosts.computeIfAbsent(hosts, first -> {
+            List<String> each = List.of(hosts.split(",", -1));
+            return servers.stream()
+                    .filter(it -> it.getHost() != null && each.contains(it.getHost()))
+                    // Clients may list their servers in any order, and must still choose the same.
+                    .sorted()
+                    .toList();
+        });
     }
 
     private static byte[] sha256(byte[] bytes) {

@@ -103,7 +103,7 @@ final class Transport {
                     : rotation.hints().about(subject.table, subject.key);
             URI server = rotation.nextOf(hint.servers());
             return Chain.after(
-                    wire.send(server, hint.shouldAsk() ? request.header(ServerHints.HEADER, ServerHints.ASK) : request),
+                    wire.send(server, hint.shouldAsk() ? request.header(ServerHints.HEADER, hint.question()) : request),
                     (response, failure) ->
                             failure == null ? onAnswer(server, response) : onSilence(server, unwrap(failure)));
         }

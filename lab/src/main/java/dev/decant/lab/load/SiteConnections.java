@@ -276,7 +276,7 @@ public final class SiteConnections implements AutoCloseable {
             request.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, call.body().length);
         }
         if (call.hint().shouldAsk()) {
-            request.headers().add(ServerHints.HEADER, ServerHints.ASK);
+            request.headers().add(ServerHints.HEADER, call.hint().question());
         }
         return request;
     }

@@ -1,5 +1,7 @@
 package dev.decant.lab.api;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.client.ServerHints;
@@ -33,8 +35,10 @@ class ServerHintsTest implements GroupViews {
             .mapToObj(it -> URI.create("http://h" + it + ":8080"))
             .toList();
 
-    @Test
-    void aClientAsksOnceForEachRunOfShardsAndThenKnowsEveryKeysServer() {
+    /** A server of an earlier release tells of only one range. */
+    @ParameterizedTest
+    @CsvSource({"false, 4", "true, 1"})
+    void aClientAsksOnceForEachTableOrRunOfShardsAndThenKnowsEveryKeysServer(boolean withOthers, int questions) {
         ServerHints client = new ServerHints(SERVERS);
         for (String separator : List.of("", "/", " é")) {
             Storage storage = new Storage("0".repeat(32), "hot", 16, List.of(), separator, "")
@@ -49,12 +53,12 @@ class ServerHintsTest implements GroupViews {
                     asked++;
                     client.learn(
                             "t" + separator,
-                            server.about(TableRef.named("t"), Key.of(key)).join());
+                            server.about(TableRef.named("t"), Key.of(key), withOthers).join());
                 }
                 long group = Shard.of(storage, Key.of(key, separator).hash()).group();
                 assertThat(client.about("t" + separator, key).servers()).containsExactly(SERVERS.get((int) group));
             }
-            assertThat(asked).isEqualTo(4);
+            assertThat(asked).isEqualTo(questions);
         }
     }
 
@@ -80,13 +84,26 @@ class ServerHintsTest implements GroupViews {
     @Test
     void aClientThatHasNoMoreRoomForgetsOnlyTheTablesThatItHasNotUsedLately() {
         ServerHints client = new ServerHints(SERVERS);
-        for (int table = 0; table <= 200_000; table++) {
+        for (int table = 0; table <= 500_000; table++) {
             client.learn("t" + table, WHOLE + " h1");
         }
         assertThat(client.about("t0", "k").shouldAsk()).isTrue();
-        for (int table = 130_000; table <= 200_000; table++) {
+        for (int table = 325_000; table <= 500_000; table++) {
             assertThat(client.about("t" + table, "k").servers()).hasSize(1);
         }
+    }
+
+    @Test
+    void aRangeThatHasMovedMakesTheClientAskAboutTheWholeTableAgain() {
+        ServerHints client = new ServerHints(SERVERS);
+        String low = "0000000000000000 2000000000000000";
+        client.learn("t", low + " h1;2000000000000000 4000000000000000 h2");
+        client.learn("t", low + " h1");
+        assertThat(IntStream.range(0, 50)).allMatch(it -> !client.about("t", "k" + it).shouldAsk());
+
+        client.learn("t", low + " h3");
+        assertThat(IntStream.range(0, 50).mapToObj(it -> client.about("t", "k" + it)))
+                .containsOnly(new ServerHints.Hint(List.of(SERVERS.get(3)), ""), new ServerHints.Hint(List.of(), "*"));
     }
 
     @Test
