@@ -285,6 +285,22 @@ abstract class DocumentCases {
     }
 
     @Test
+    void repeatedGetsOfABatchSeeTheWritesBetweenThem() {
+        String table = sites.create("repeated-gets", 1);
+        String get = op("get", table, "k", "null");
+        List<String> ops = new ArrayList<>(List.of(get, get));
+        for (int n = 1; n <= 3; n++) {
+            ops.add(op("put", table, "k", "{'n':" + n + "}"));
+            ops.addAll(List.of(get, op("get", table, "other", "null"), get));
+        }
+
+        JsonNode results = api.batch(ops);
+
+        assertThat(results.findValuesAsText("n")).containsExactly("1", "1", "2", "2", "3", "3");
+        assertThat(results.findValuesAsText("code")).hasSize(5).containsOnly("document-not-found");
+    }
+
+    @Test
     void reservationsTakeNoRoomFromABatch() {
         fillABatchToTheByte(sites.create("reserved-room", 1), "");
     }

@@ -1,7 +1,5 @@
 package dev.decant.lab.api;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.client.ServerHints;
@@ -27,6 +25,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a server tells, as the client reads it. Group N has one replica, on the host hN. */
 class ServerHintsTest implements GroupViews {
@@ -53,7 +53,8 @@ class ServerHintsTest implements GroupViews {
                     asked++;
                     client.learn(
                             "t" + separator,
-                            server.about(TableRef.named("t"), Key.of(key), withOthers).join());
+                            server.about(TableRef.named("t"), Key.of(key), withOthers)
+                                    .join());
                 }
                 long group = Shard.of(storage, Key.of(key, separator).hash()).group();
                 assertThat(client.about("t" + separator, key).servers()).containsExactly(SERVERS.get((int) group));
@@ -99,7 +100,8 @@ class ServerHintsTest implements GroupViews {
         String low = "0000000000000000 2000000000000000";
         client.learn("t", low + " h1;2000000000000000 4000000000000000 h2");
         client.learn("t", low + " h1");
-        assertThat(IntStream.range(0, 50)).allMatch(it -> !client.about("t", "k" + it).shouldAsk());
+        assertThat(IntStream.range(0, 50))
+                .allMatch(it -> !client.about("t", "k" + it).shouldAsk());
 
         client.learn("t", low + " h3");
         assertThat(IntStream.range(0, 50).mapToObj(it -> client.about("t", "k" + it)))

@@ -14,20 +14,19 @@ import dev.decant.server.http.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /**
- * Runs a batch in rounds. A round's ops are on different keys and start together, so that they share calls and
- * statements; the next round starts when it has ended, so that ops on one key apply in order.
+ * Runs a batch in rounds. A round's ops are on different keys, or are the same get, and start together, so that they share
+ * calls; the next round starts when it has ended, so that ops on one key apply in order.
  *
  * <p>A batch of gets may ask for a gigabyte. So the answer leaves in parts, at the pace at which the client reads, and
  * a document that there was no room to keep is read again when its turn comes.
@@ -42,8 +41,15 @@ final class BatchOpExecutor {
     private static final Problem TOO_LATE =
             new Problem(429, "overloaded", "the batch took too long, so this op was not tried: send it again");
 
-    /** @param rest writes the fields that follow the status */
-    private record Result(int status, Consumer<DocumentJsonWriter> rest) {}
+    /**
+     * @param rest writes the fields that follow the status, as often as it is asked to
+     * @param bytes of the row that it shows
+     */
+    private record Result(int status, Consumer<DocumentJsonWriter> rest, long bytes) {
+        Result(int status, Consumer<DocumentJsonWriter> rest) {
+            this(status, rest, 0);
+        }
+    }
 
     private static final Result READ_AGAIN = new Result(0, answer -> {});
 
@@ -75,6 +81,7 @@ final class BatchOpExecutor {
     private Optional<CompletableFuture<Void>> backfillsTaken = Optional.empty();
     private int written;
     private int gets = FIRST_GETS;
+    private boolean hasRead;
     private long bytesRead;
 
     BatchOpExecutor(ProtocolLoop loop, DocumentWrites writes, Aside renderer, ApiCall call, List<BatchOp> ops) {
@@ -136,25 +143,41 @@ final class BatchOpExecutor {
     }
 
     private CompletableFuture<Void> startRound() {
-        if (bytesRead > 0) {
-            gets = (int)
-                    Math.max(FEWEST_GETS, Math.min(Math.min(OPS, 4L * gets), gets * (ROUND_BYTES / 2L) / bytesRead));
+        if (hasRead) {
+            gets = (int) Math.max(
+                    FEWEST_GETS,
+                    Math.min(Math.min(OPS, 4L * gets), gets * (ROUND_BYTES / 2L) / Math.max(1, bytesRead)));
         }
+        hasRead = false;
         bytesRead = 0;
         call.letGo();
-        Set<Name> names = new HashSet<>();
+        Map<Name, Integer> latest = new HashMap<>();
         int getsLeft = gets;
         int bytesLeft = ROUND_BYTES;
-        while (results.size() < ops.size() && names.size() < OPS && getsLeft > 0 && bytesLeft > 0) {
+        while (results.size() < ops.size() && latest.size() < OPS && getsLeft > 0 && bytesLeft > 0) {
             BatchOp op = ops.get(results.size());
-            if (op.problem() == null && !names.add(Name.of(op))) {
+            Integer before = op.problem() == null ? latest.put(Name.of(op), results.size()) : null;
+            if (before != null && !areSameGet(ops.get(before), op)) {
                 break;
             }
             getsLeft -= op.kind() == BatchOp.Kind.GET ? 1 : 0;
             bytesLeft -= op.bytes();
-            results.add(start(results.size(), false));
+            results.add(before == null ? start(results.size(), false) : results.get(before).thenApply(this::repeat));
         }
         return CompletableFuture.allOf(results.subList(written, results.size()).toArray(CompletableFuture[]::new));
+    }
+
+    /** Once one get of a key is to be read again, so are all later ones. Else they could show an earlier state than it does. */
+    private Result repeat(Result before) {
+        bytesRead += before.bytes();
+        return isOverfull() ? READ_AGAIN : before;
+    }
+
+    private static boolean areSameGet(BatchOp one, BatchOp other) {
+        return one.kind() == BatchOp.Kind.GET
+                && other.kind() == BatchOp.Kind.GET
+                && one.table().equals(other.table())
+                && Objects.equals(one.atLeast(), other.atLeast());
     }
 
     private CompletableFuture<Result> start(int position, boolean itsTurn) {
@@ -267,6 +290,7 @@ final class BatchOpExecutor {
     }
 
     private CompletableFuture<Result> read(Optional<Row> found, boolean itsTurn) {
+        hasRead = true;
         if (found.isEmpty() || found.get().isDeletion()) {
             return completedFuture(failed(DocumentRoutes.NOT_FOUND));
         }
@@ -276,7 +300,7 @@ final class BatchOpExecutor {
             return completedFuture(READ_AGAIN);
         }
         return renderer.run(Renderer.workOf(row), row::document)
-                .thenApply(document -> new Result(200, json -> json.addVersionAndDocument(row, document)));
+                .thenApply(document -> new Result(200, json -> json.addVersionAndDocument(row, document.duplicate()), row.bytes()));
     }
 
     private boolean isOverfull() {

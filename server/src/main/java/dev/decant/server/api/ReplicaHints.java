@@ -1,18 +1,18 @@
 package dev.decant.server.api;
 
-import dev.decant.protocol.row.HashRange;
-import dev.decant.protocol.row.Storage;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.catalog.TableView;
 import dev.decant.protocol.documents.TableViews;
+import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Storage;
 import dev.decant.server.http.Route;
 import dev.decant.store.quorum.GroupViews;
 import java.net.URLEncoder;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
@@ -29,7 +29,10 @@ public record ReplicaHints(TableViews views, GroupViews groups, String site) {
         return call -> call.header(HEADER).isEmpty() || !call.grant().coversAllTables()
                 ? handler.answer(call)
                 : handler.answer(call).thenApply(reply -> {
-                    String hint = about(InputValidation.table(call), InputValidation.key(call.path("key")), call.header(HEADER).equals(Optional.of("*")))
+                    String hint = about(
+                                    InputValidation.table(call),
+                                    InputValidation.key(call.path("key")),
+                                    call.header(HEADER).equals(Optional.of("*")))
                             .exceptionally(failure -> "")
                             .getNow("");
                     return hint.isEmpty() ? reply : reply.with(HEADER, hint);
@@ -49,9 +52,12 @@ public record ReplicaHints(TableViews views, GroupViews groups, String site) {
             return about(view, own).thenApply(first -> {
                 StringBuilder all = new StringBuilder(first);
                 int from = own - own % MOST_RANGES;
-                int to = withOthers && !first.isEmpty() ? Math.min(storage.runs().size(), from + MOST_RANGES) : from;
+                int to =
+                        withOthers && !first.isEmpty() ? Math.min(storage.runs().size(), from + MOST_RANGES) : from;
                 for (int run = from; run < to; run++) {
-                    String other = run == own ? "" : about(view, run).exceptionally(failure -> "").getNow("");
+                    String other = run == own
+                            ? ""
+                            : about(view, run).exceptionally(failure -> "").getNow("");
                     if (!other.isEmpty() && all.length() + other.length() < MOST_CHARACTERS) {
                         all.append(';').append(other);
                     }

@@ -30,7 +30,9 @@ class ResourceBudgetTest {
     @Test
     void aFullLineRefusesOnlySoManyAtOnceAndTheOthersAfterASecond() {
         List<CompletableFuture<Void>> calls = take(5_000);
-        assertThat(calls).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(ResourceBudget.REFUSALS_A_LOOK);
+        assertThat(calls)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .hasSize(ResourceBudget.REFUSALS_A_LOOK);
 
         loop.pass(Duration.ofMillis(100));
         assertThat(take(1)).allMatch(CompletableFuture::isCompletedExceptionally);
