@@ -1,6 +1,5 @@
 package dev.decant.client;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
@@ -21,6 +20,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers which servers share a machine with a key's replicas. A request that goes to one of them crosses the network less.
@@ -86,7 +86,9 @@ public final class ServerHints {
             for (Range range : separator.equals(itsSeparator) ? ranges : List.<Range>of()) {
                 if (range.to <= learnt.from || range.from >= learnt.to) {
                     next.add(range);
-                } else if (range.from != learnt.from || range.to != learnt.to || !range.servers.equals(learnt.servers)) {
+                } else if (range.from != learnt.from
+                        || range.to != learnt.to
+                        || !range.servers.equals(learnt.servers)) {
                     return new Ranges(itsSeparator, List.of(learnt));
                 }
             }
@@ -146,10 +148,7 @@ public final class ServerHints {
         Map<String, Long> ages = new HashMap<>();
         byTable.forEach((table, known) -> ages.put(
                 table,
-                known.ranges.stream()
-                        .mapToLong(it -> now - it.learntAt)
-                        .min()
-                        .orElse(Long.MAX_VALUE)));
+                known.ranges.stream().mapToLong(it -> now - it.learntAt).min().orElse(Long.MAX_VALUE)));
         Iterator<String> oldest = ages.keySet().stream()
                 .sorted(Comparator.<String, Long>comparing(ages::get).reversed())
                 .iterator();

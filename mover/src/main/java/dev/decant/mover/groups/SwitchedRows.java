@@ -11,14 +11,13 @@ import dev.decant.protocol.row.CorruptRow;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeyPage;
 import dev.decant.protocol.row.KeySpan;
+import dev.decant.protocol.row.NewestRows;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -148,22 +147,19 @@ record SwitchedRows(GroupRows plain, RowStore proven, Owed owed) implements RowS
     /** Gives the newest of each key, in ascending order, once the storage has it. A later read may ask that alone. */
     private <T> CompletableFuture<List<Row>> mend(
             Storage storage, List<Row> own, List<Given<T>> former, Function<T, Stream<Row>> rowsOf) {
-        Map<Key, Row> newest = new TreeMap<>();
-        Map<Key, Row> lacking = new TreeMap<>();
-        own.forEach(row -> newest.put(row.key(), row));
+        NewestRows newest = new NewestRows();
+        own.forEach(newest::add);
+        List<Row> before = newest.rows();
         former.forEach(given -> rowsOf.apply(given.found).forEach(row -> {
-            Optional<Row> had = Optional.ofNullable(newest.get(row.key()));
+            Optional<Row> had = newest.get(row.key());
             if (isOwed(row, had, storage)) {
                 Row intact = CorruptRow.check(given.by, row);
-                Row merged = had.map(it -> CorruptRow.check(storage, it).merge(intact))
-                        .orElse(intact);
-                newest.put(row.key(), merged);
-                lacking.put(row.key(), merged);
+                had.ifPresent(it -> CorruptRow.check(storage, it));
+                newest.add(intact);
             }
         }));
-        return plain.rows()
-                .write(storage, List.copyOf(lacking.values()), false)
-                .thenApply(written -> List.copyOf(newest.values()));
+        List<Row> rows = newest.rows();
+        return plain.rows().write(storage, Row.lackingIn(before, rows), false).thenApply(written -> rows);
     }
 
     private boolean isOwed(Row row, Optional<Row> had, Storage storage) {

@@ -13,6 +13,7 @@ import dev.decant.protocol.row.CorruptRow;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeyPage;
 import dev.decant.protocol.row.KeySpan;
+import dev.decant.protocol.row.NewestRows;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
@@ -23,7 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -190,16 +190,15 @@ public final class LiveSet {
      * become the only one, and a later read would take the answer back.
      */
     private CompletableFuture<List<Row>> reconcile(List<List<Row>> found) {
-        Map<Key, Row> newest = new TreeMap<>();
+        NewestRows newest = new NewestRows();
         for (int i = 0; i < found.size(); i++) {
             for (Row row : found.get(i)) {
-                Row before = newest.get(row.key());
-                if (before == null || !before.covers(row)) {
-                    newest.merge(row.key(), CorruptRow.check(storages.get(i), row), Row::merge);
+                if (!newest.covers(row)) {
+                    newest.add(CorruptRow.check(storages.get(i), row));
                 }
             }
         }
-        List<Row> rows = List.copyOf(newest.values());
+        List<Row> rows = newest.rows();
         Map<Storage, Throwable> full = new LinkedHashMap<>();
         List<CompletableFuture<?>> repairs = new ArrayList<>();
         for (int i = 0; i < found.size() && found.size() > 1 && Safeguard.READ_REPAIR.holds(); i++) {

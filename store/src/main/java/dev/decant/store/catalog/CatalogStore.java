@@ -8,6 +8,7 @@ import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.NewestRows;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
@@ -355,12 +356,12 @@ final class CatalogStore implements MetadataStore {
         if (!pages.isEmpty() && pages.stream().allMatch(pages.get(0)::equals)) {
             return pages.get(0).rows().stream().map(CatalogStore::intact).toList();
         }
-        Map<Key, Row> merged = new TreeMap<>();
+        NewestRows merged = new NewestRows();
         pages.stream()
                 .flatMap(it -> it.rows().stream())
                 .filter(row -> next.isEmpty() || row.key().compareTo(next.get()) < 0)
-                .forEach(row -> merged.merge(row.key(), intact(row), Row::merge));
-        return merged.values();
+                .forEach(row -> merged.add(intact(row)));
+        return merged.rows();
     }
 
     private static Row intact(Row row) {

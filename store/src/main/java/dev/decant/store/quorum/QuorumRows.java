@@ -1,15 +1,13 @@
 package dev.decant.store.quorum;
 
-import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.ProtocolLoop;
-import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeyPage;
 import dev.decant.protocol.row.KeySpan;
+import dev.decant.protocol.row.NewestRows;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
@@ -20,19 +18,14 @@ import dev.decant.store.format.Group;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.StoreLimits;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -49,6 +42,7 @@ public final class QuorumRows {
     private final LargeReads largeReads;
     private final QuorumCheck check;
     private final WaitNotices notices;
+    private final ReadRepair repair;
     private final SharedTrips<Key, Optional<Row>> reads;
     private final SharedTrips<Key, LatestVersion> versionReads;
     private final SharedTrips<Row, Void> writes;
@@ -67,6 +61,7 @@ public final class QuorumRows {
         this.largeReads = largeReads;
         this.check = check;
         this.notices = new WaitNotices(quorums);
+        this.repair = new ReadRepair(loop, quorums, limits, this);
         this.loop = loop;
         this.quorums = quorums;
         this.limits = limits;
@@ -102,7 +97,10 @@ public final class QuorumRows {
         return wanted -> byKey.computeIfAbsent(
                 wanted,
                 key -> found.thenCompose(all -> all.reaches(key)
-                        ? whole(shard, key, reconcile(shard, List.of(key), all.about(key), limits.largeRowBytes()))
+                        ? whole(
+                                shard,
+                                key,
+                                repair.reconcile(shard, List.of(key), all.about(key), limits.largeRowBytes()))
                         : readAlone(shard, key)));
     }
 
@@ -122,7 +120,7 @@ public final class QuorumRows {
 
     private CompletableFuture<Found> readUpTo(Shard shard, Key key, int mostRowBytes) {
         return ask(shard, List.of(key), mostRowBytes)
-                .thenCompose(quorum -> reconcile(shard, List.of(key), quorum, mostRowBytes));
+                .thenCompose(quorum -> repair.reconcile(shard, List.of(key), quorum, mostRowBytes));
     }
 
     /** A row that was too large is read in its turn. The size may have been that of an older row, so that read has a bound too. */
@@ -183,7 +181,7 @@ public final class QuorumRows {
         String site = quorums.peers().site();
         Function<List<Row>, CompletableFuture<Void>> send =
                 page -> send(site, new ReplicaCalls.Write(shard, page, true, false, false, ofRounds));
-        return rows.size() == 1 ? send.apply(rows) : inPages(oneForEachKey(rows), send);
+        return rows.size() == 1 ? send.apply(rows) : inPages(NewestRows.of(rows), send);
     }
 
     /** See {@link RowStore#writeOfRound}. */
@@ -193,12 +191,6 @@ public final class QuorumRows {
         return row.bytes() < limits.largeRowBytes()
                 ? writesOfRounds.join(shard, one)
                 : writeTogether(shard, List.of(row), List.of(one.epoch));
-    }
-
-    private static List<Row> oneForEachKey(List<Row> rows) {
-        Map<Key, Row> merged = new TreeMap<>();
-        rows.forEach(row -> merged.merge(row.key(), row, Row::merge));
-        return List.copyOf(merged.values());
     }
 
     /**
@@ -260,7 +252,7 @@ public final class QuorumRows {
                         ReplicaCalls.SCAN,
                         new ReplicaCalls.Scan(shard, own, limit, false),
                         new ReplicaCalls.Scan(shard, own, limit, true))
-                .thenCompose(quorum -> reconcile(
+                .thenCompose(quorum -> repair.reconcile(
                         shard,
                         quorum,
                         span.descending(),
@@ -286,151 +278,12 @@ public final class QuorumRows {
                                     ReplicaCalls.READ,
                                     new ReplicaCalls.Read(shard, asked, false),
                                     new ReplicaCalls.Read(shard, asked, true))
-                            .thenCompose(quorum -> reconcile(shard, asked, quorum, 0))
+                            .thenCompose(quorum -> repair.reconcile(shard, asked, quorum, 0))
                             .thenAccept(found -> {
                                 rows.addAll(found.rows());
                                 answered[0] += found.next().map(asked::indexOf).orElse(asked.size());
                             });
                 })
                 .thenApply(read -> answered[0] < keys.size() ? Optional.empty() : Optional.of(rows));
-    }
-
-    private CompletableFuture<Found> reconcile(
-            Shard shard, List<Key> keys, List<Answer<Found>> quorum, int mostRowBytes) {
-        return reconcile(
-                shard,
-                quorum,
-                false,
-                mostRowBytes,
-                ReplicaCalls.READ,
-                new ReplicaCalls.Read(shard, keys, false, mostRowBytes));
-    }
-
-    /**
-     * Once two disks are full, every write fails, and lands on the third alone. No quorum can be given such a row, so the read is made
-     * again without each of its two replicas in turn. A failure that took long was none of that, and is not waited for twice more.
-     */
-    private <Q extends Record> CompletableFuture<Found> reconcile(
-            Shard shard,
-            List<Answer<Found>> quorum,
-            boolean descending,
-            int mostRowBytes,
-            Call<Q, Found> call,
-            Q request) {
-        long began = loop.nanos();
-        CompletableFuture<Found> found = merge(shard, quorum, descending, mostRowBytes);
-        for (Answer<Found> leftOut : quorum.size() > 1 ? quorum : List.<Answer<Found>>of()) {
-            found = found.exceptionallyCompose(failure -> Async.cause(failure) instanceof Unavailable
-                            && loop.nanos() - began < limits.probeEvery().toNanos()
-                    ? quorums.askAllBut(leftOut.from(), Async.cause(failure), call, request)
-                            .thenCompose(others -> merge(shard, others, descending, mostRowBytes))
-                    : CompletableFuture.failedFuture(failure));
-        }
-        return found;
-    }
-
-    /** A page that ascends ends before its next key, and one that descends ends with it. */
-    private static Predicate<Key> pageUpTo(Optional<Key> next, boolean descending) {
-        return key -> next.isEmpty() || (key.compareTo(next.get()) < 0) != descending;
-    }
-
-    /**
-     * Merges the answers up to where the shorter ends, or to where a page of the rows that they showed only heads of does.
-     *
-     * @param mostRowBytes 0, unless the answers are about one key. A larger row of that is not fetched, and only its size is given
-     */
-    private CompletableFuture<Found> merge(
-            Shard shard, List<Answer<Found>> quorum, boolean descending, int mostRowBytes) {
-        if (tooLargeBytes(quorum) > 0) {
-            return onlySize(quorum);
-        }
-        Comparator<Key> order = descending ? Comparator.reverseOrder() : Comparator.naturalOrder();
-        Optional<Key> next =
-                quorum.stream().flatMap(it -> it.body().next().stream()).min(order);
-        Predicate<Key> isInPage = pageUpTo(next, descending);
-        Map<Key, Row> merged = new TreeMap<>(order);
-        List<List<RowHead>> held = new ArrayList<>(quorum.size());
-        for (Answer<Found> answer : quorum) {
-            List<RowHead> heads = new ArrayList<>();
-            for (Row row : answer.body().rows()) {
-                if (isInPage.test(row.key())) {
-                    merged.merge(row.key(), row, Row::merge);
-                    heads.add(row.head());
-                }
-            }
-            for (RowHead head : answer.body().heads()) {
-                if (isInPage.test(head.key())) {
-                    heads.add(head);
-                }
-            }
-            held.add(heads);
-        }
-        if (held.get(0).equals(held.get(held.size() - 1))
-                && merged.size() == held.get(0).size()) {
-            return CompletableFuture.completedFuture(new Found(List.copyOf(merged.values()), List.of(), next));
-        }
-        List<Key> lacking = held.stream()
-                .flatMap(List::stream)
-                .filter(head -> !merged.containsKey(head.key())
-                        || !merged.get(head.key()).head().covers(head))
-                .map(RowHead::key)
-                .distinct()
-                .sorted(order)
-                .toList();
-        return fetch(shard, quorum.get(0).from().site(), lacking, mostRowBytes).thenCompose(fetched -> {
-            if (tooLargeBytes(fetched) > 0) {
-                return onlySize(fetched);
-            }
-            fetched.forEach(answer -> answer.body().rows().forEach(row -> merged.merge(row.key(), row, Row::merge)));
-            // That was a quorum too. What it has not shown was neither acknowledged nor read.
-            int count = fetched.stream()
-                    .flatMap(it -> it.body().next().stream())
-                    .mapToInt(lacking::indexOf)
-                    .min()
-                    .orElse(lacking.size());
-            Optional<Key> end =
-                    count == lacking.size() ? next : Optional.of(lacking.get(descending ? count - 1 : count));
-            merged.keySet().removeIf(pageUpTo(end, descending).negate());
-            return writeBack(shard, quorum, held, merged.values())
-                    .thenApply(written -> new Found(List.copyOf(merged.values()), List.of(), end));
-        });
-    }
-
-    private static int tooLargeBytes(List<Answer<Found>> quorum) {
-        int bytes = 0;
-        for (Answer<Found> answer : quorum) {
-            bytes = Math.max(bytes, answer.body().tooLargeBytes());
-        }
-        return bytes;
-    }
-
-    private static CompletableFuture<Found> onlySize(List<Answer<Found>> quorum) {
-        return CompletableFuture.completedFuture(
-                new Found(List.of(), List.of(), Optional.empty(), tooLargeBytes(quorum)));
-    }
-
-    /** Gets the rows of the first keys, at least one. All are asked, so that the read does not hang on a replica that has just stopped. */
-    private CompletableFuture<List<Answer<Found>>> fetch(Shard shard, String site, List<Key> keys, int mostRowBytes) {
-        return keys.isEmpty()
-                ? CompletableFuture.completedFuture(List.of())
-                : quorums.askAll(
-                        shard.group(),
-                        site,
-                        ReplicaCalls.READ,
-                        new ReplicaCalls.Read(shard, keys, false, mostRowBytes));
-    }
-
-    /** Were a row answered while only one replica has it, a later read at the other two would take it back. */
-    private CompletableFuture<Void> writeBack(
-            Shard shard, List<Answer<Found>> quorum, List<List<RowHead>> held, Collection<Row> merged) {
-        Set<RowHead> onBoth = new HashSet<>(held.get(0));
-        onBoth.retainAll(new HashSet<>(held.get(held.size() - 1)));
-        List<Row> lacking =
-                merged.stream().filter(row -> !onBoth.contains(row.head())).toList();
-        return Safeguard.WRITE_BACK.holds()
-                ? new SecondedRows(quorums.peers(), limits)
-                        .give(shard, quorum, lacking)
-                        .thenCompose(rest -> write(quorums.peers().site(), shard, rest, false))
-                : Async.done();
     }
 }
