@@ -162,7 +162,10 @@ final class BatchOpExecutor {
             }
             getsLeft -= op.kind() == BatchOp.Kind.GET ? 1 : 0;
             bytesLeft -= op.bytes();
-            results.add(before == null ? start(results.size(), false) : results.get(before).thenApply(this::repeat));
+            results.add(
+                    before == null
+                            ? start(results.size(), false)
+                            : results.get(before).thenApply(this::repeat));
         }
         return CompletableFuture.allOf(results.subList(written, results.size()).toArray(CompletableFuture[]::new));
     }
@@ -300,7 +303,8 @@ final class BatchOpExecutor {
             return completedFuture(READ_AGAIN);
         }
         return renderer.run(Renderer.workOf(row), row::document)
-                .thenApply(document -> new Result(200, json -> json.addVersionAndDocument(row, document.duplicate()), row.bytes()));
+                .thenApply(document ->
+                        new Result(200, json -> json.addVersionAndDocument(row, document.duplicate()), row.bytes()));
     }
 
     private boolean isOverfull() {

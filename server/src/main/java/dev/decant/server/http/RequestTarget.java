@@ -40,6 +40,9 @@ record RequestTarget(String path, List<String> segments, String query) {
 
     /** One with no value counts as empty, not as absent: a script's unset variable must not widen a request. */
     Optional<String> parameter(String name) {
+        if (query.isEmpty()) {
+            return Optional.empty();
+        }
         return pairs().filter(pair -> pair[0].equals(name))
                 .findFirst()
                 .map(pair -> pair.length == 1 ? "" : decode(pair[1].replace('+', ' '), name));
@@ -47,13 +50,11 @@ record RequestTarget(String path, List<String> segments, String query) {
 
     /** As they were sent, with any repeats. */
     List<String> parameterNames() {
-        return pairs().map(pair -> pair[0]).toList();
+        return query.isEmpty() ? List.of() : pairs().map(pair -> pair[0]).toList();
     }
 
     private Stream<String[]> pairs() {
-        return query.isEmpty()
-                ? Stream.empty()
-                : Stream.of(query.split("&")).filter(pair -> !pair.isEmpty()).map(pair -> pair.split("=", 2));
+        return Stream.of(query.split("&")).filter(pair -> !pair.isEmpty()).map(pair -> pair.split("=", 2));
     }
 
     /** Each character of {@code encoded} is one byte from the wire. */

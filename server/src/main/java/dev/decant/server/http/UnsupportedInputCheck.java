@@ -5,15 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
 import java.nio.charset.Charset;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Refuses whatever a request asks for that its route would not do, so that nothing is silently ignored. */
 final class UnsupportedInputCheck {
@@ -48,6 +53,21 @@ final class UnsupportedInputCheck {
 
     private static final Pattern NO_FIELDS = Pattern.compile("\\s*+(?:\\{\\s*+}|null)?\\s*+");
 
+    private static final List<AsciiString> USUAL = Stream.of(
+                    "host",
+                    "authorization",
+                    "content-length",
+                    "content-type",
+                    "user-agent",
+                    "accept",
+                    "accept-encoding",
+                    "connection",
+                    "decant-site",
+                    "decant-time",
+                    "decant-beside")
+            .map(AsciiString::of)
+            .toList();
+
     private UnsupportedInputCheck() {}
 
     /** If not, nobody can say where the body ends, and so where the next request begins. */
@@ -61,13 +81,35 @@ final class UnsupportedInputCheck {
 
     static void refuse(Route route, RequestTarget target, HttpHeaders headers, byte[] body) {
         refuseParameters(route.queryParameters(), target.parameterNames());
-        refuseHeaders(route, headers);
-        refuseCharsets(headers, body);
+        if (!hasOnlyUsual(headers)) {
+            refuseHeaders(route, headers);
+            refuseCharsets(headers, body);
+        }
         if (!route.takesBody()
                 && body.length > 0
                 && !NO_FIELDS.matcher(new String(body, ISO_8859_1)).matches()) {
             throw Problem.invalid("invalid-body", "this call takes no body");
         }
+    }
+
+    /** Most requests have a few headers that nothing below refuses. One look at each is cheaper than twenty searches for others. */
+    private static boolean hasOnlyUsual(HttpHeaders headers) {
+        int seen = 0;
+        for (Iterator<Map.Entry<CharSequence, CharSequence>> all = headers.iteratorCharSequence(); all.hasNext(); ) {
+            Map.Entry<CharSequence, CharSequence> header = all.next();
+            int kind = 0;
+            while (kind < USUAL.size() && !USUAL.get(kind).contentEqualsIgnoreCase(header.getKey())) {
+                kind++;
+            }
+            if (kind == USUAL.size()
+                    || (seen & (1 << kind)) != 0
+                    || (USUAL.get(kind).equals(HttpHeaderNames.CONTENT_TYPE)
+                            && !HttpHeaderValues.APPLICATION_JSON.contentEquals(header.getValue()))) {
+                return false;
+            }
+            seen |= 1 << kind;
+        }
+        return true;
     }
 
     private static void refuseParameters(List<String> known, List<String> given) {

@@ -1,7 +1,9 @@
 package dev.decant.store.format;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +46,11 @@ public final class LogVector {
 
     /** Those whose position is not 0, in ascending order. */
     public List<Long> logs() {
-        return Arrays.stream(logs).boxed().toList();
+        List<Long> all = new ArrayList<>(logs.length);
+        for (long log : logs) {
+            all.add(log);
+        }
+        return Collections.unmodifiableList(all);
     }
 
     public int size() {

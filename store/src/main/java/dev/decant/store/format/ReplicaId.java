@@ -1,7 +1,5 @@
 package dev.decant.store.format;
 
-import java.util.Comparator;
-
 /**
  * One folder of one replica.
  *
@@ -13,14 +11,16 @@ public record ReplicaId(
         @Tag(2) String site,
         @Tag(3) int seat,
         @Tag(4) long rank) implements Comparable<ReplicaId> {
-    private static final Comparator<ReplicaId> ORDER = Comparator.comparingLong(ReplicaId::group)
-            .thenComparing(ReplicaId::site)
-            .thenComparingInt(ReplicaId::seat)
-            .thenComparingLong(ReplicaId::rank);
-
     @Override
     public int compareTo(ReplicaId other) {
-        return ORDER.compare(this, other);
+        // Every call finds its replica by this, and a chain of comparators took 2% of a node's loop.
+        if (group != other.group) {
+            return Long.compare(group, other.group);
+        }
+        if (!site.equals(other.site)) {
+            return site.compareTo(other.site);
+        }
+        return seat != other.seat ? Integer.compare(seat, other.seat) : Long.compare(rank, other.rank);
     }
 
     /** Also the name of its folder, and of its fact. */

@@ -232,7 +232,8 @@ final class Commit {
     }
 
     boolean covers(LogVector vector) {
-        return vector.logs().stream().allMatch(log -> log(log).position() >= vector.at(log));
+        return state.vector().covers(vector)
+                || vector.logs().stream().allMatch(log -> log(log).position() >= vector.at(log));
     }
 
     void adopt(LogVector vector) {
