@@ -21,11 +21,6 @@ final class SteeredPart {
         return part;
     }
 
-    /** For harm that no noise explains, by so many times what is tolerated. */
-    void lowerFrom(double inUse, double times) {
-        part = Math.max(LEAST, inUse * Math.max(Math.exp(-MOST_STEP), 1 / Math.sqrt(times)));
-    }
-
     /** @param most beyond which it does not rise */
     void step(double excess, double tolerated, double most) {
         // The gain rests on earlier rounds only. A stall of a host is rare and large in a rest, and frequent and small

@@ -15,9 +15,6 @@ public final class Steering {
     /** The kind of request that feels less may get no further ahead of the other, or it would take long to bind once it feels more. */
     private static final double MOST_AHEAD = 2;
 
-    /** The median grows far less than the slowest requests do. Up to this much of that may be noise. */
-    private static final double TOLERATED_MEDIAN = 1.3;
-
     private final LongSupplier wallMillis;
     private final Supplier<BudgetUse> useSinceAsked;
     private final IntConsumer advise;
@@ -27,7 +24,7 @@ public final class Steering {
     private final SlowShare writes = new SlowShare();
     private final SteeredPart byReads = new SteeredPart();
     private final SteeredPart byWrites = new SteeredPart();
-    private final UsualTime usual = new UsualTime();
+    private final MedianPart byMedian = new MedianPart();
     private long round;
 
     /** @param advise takes the part in percent */
@@ -45,24 +42,22 @@ public final class Steering {
             endRound(useSinceAsked.get());
         }
         if (isRead) {
-            usual.add(nanos);
+            byMedian.add(nanos);
         }
         (isRead ? reads : writes).add(nanos, Rests.phaseAt(now - nanos / 1_000_000));
     }
 
     /** What the budget that a node's cores alone would allow is to be multiplied by. */
     double part() {
-        return Math.min(byReads.value(), byWrites.value());
+        return Math.min(byMedian.value(), Math.min(byReads.value(), byWrites.value()));
     }
 
     private void endRound(BudgetUse use) {
         OptionalDouble ofReads = reads.endRound();
         OptionalDouble ofWrites = writes.endRound();
-        double slowed = usual.endRound(use == BudgetUse.NONE);
+        byMedian.endRound(use == BudgetUse.NONE, part());
         if (use != BudgetUse.NONE) {
-            if (slowed > TOLERATED_MEDIAN) {
-                byReads.lowerFrom(part(), slowed / TOLERATED_MEDIAN);
-            } else if (ofReads.isPresent() || ofWrites.isPresent()) {
+            if (ofReads.isPresent() || ofWrites.isPresent()) {
                 // While no node wants more, calm clients do not show that they would bear more. Nor do requests that
                 // outlast a rest.
                 double most = use == BudgetUse.WANTING && reads.fitInARest()

@@ -78,15 +78,17 @@ class SteeringTest {
         Server server = new Server(1);
         server.run(10, 0, 0, BudgetUse.NONE);
         server.queuedAtFullPart = 4_000_000;
-        assertThat(server.run(8, 0, 0, BudgetUse.WANTING)).isLessThan(0.2);
+        server.run(8, 0, 0, BudgetUse.WANTING);
+        assertThat(IntStream.range(0, 30).mapToDouble(round -> server.run(1, 0, 0, BudgetUse.WANTING)))
+                .allMatch(part -> part < 0.3);
     }
 
     @Test
-    void readsThatHaveBecomeSlowerForGoodHoldNoWorkBackForGood() {
+    void readsThatHaveBecomeSlowerForGoodHoldWorkBackForUnderAMinute() {
         Server server = new Server(1);
         server.run(10, 0, 0, BudgetUse.NONE);
         server.leastNanos = 2_000_000;
-        assertThat(server.run(400, 0, 0, BudgetUse.WANTING)).isGreaterThan(1);
+        assertThat(server.run(45, 0, 0, BudgetUse.WANTING)).isGreaterThanOrEqualTo(1);
     }
 
     @Test

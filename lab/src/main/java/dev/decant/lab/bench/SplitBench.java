@@ -1,17 +1,17 @@
 package dev.decant.lab.bench;
 
+import dev.decant.client.Batches;
 import dev.decant.lab.bench.Workload.PlannedMove;
 import dev.decant.lab.check.Verdict;
 import dev.decant.lab.history.Table;
-import dev.decant.lab.rig.LocalRun;
-import dev.decant.client.Batches;
 import dev.decant.lab.load.RetryingCalls;
+import dev.decant.lab.rig.LocalRun;
 import java.io.IOException;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,7 +53,8 @@ final class SplitBench implements Callable<Integer> {
         Table table = new Table("split", "hot", SHARDS_BEFORE, (int) (megabytes * 1e6 / Workload.BYTES_PER_DOC));
         List<Table> others =
                 Workload.heavyTailed("beside", besideMegabytes > 0 ? TABLES_BESIDE : 0, besideMegabytes, 0);
-        try (Testbed bed = new Testbed(setup, Stream.concat(Stream.of(table), others.stream()).toList(), report)) {
+        try (Testbed bed = new Testbed(
+                setup, Stream.concat(Stream.of(table), others.stream()).toList(), report)) {
             bed.load().createTables();
             report.timed("filling it", bed::preloadUnrecorded);
             bed.quiesce();
@@ -89,10 +90,12 @@ final class SplitBench implements Callable<Integer> {
         String name = batches.apply(Workload.plan(Workload.trips(others).stream()))
                 .execute()
                 .name();
-        RetryingCalls.await(BATCH_PATIENCE, () -> batches.get(name).execute().progress().bytes() > 0);
+        RetryingCalls.await(
+                BATCH_PATIENCE, () -> batches.get(name).execute().progress().bytes() > 0);
         double beside = run.apply(urgent, false).promotedSeconds();
         report.result("unbroken, it took %.1f s alone and %.1f s beside the batch", alone, beside);
-        if (!RetryingCalls.await(BATCH_PATIENCE, () -> batches.get(name).execute().hasEnded())) {
+        if (!RetryingCalls.await(
+                BATCH_PATIENCE, () -> batches.get(name).execute().hasEnded())) {
             throw new IllegalStateException("the batch beside the split did not end");
         }
         return beside / alone;
