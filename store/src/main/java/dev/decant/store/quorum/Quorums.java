@@ -151,11 +151,12 @@ public final class Quorums {
                         CompletableFuture<Answer<A>> answer = peers.call(
                                 holder,
                                 call,
-                                worded(turn == 1 ? brief : request, evenIfUnfilled),
+                                worded(turn >= 1 ? brief : request, evenIfUnfilled),
                                 limits.callTimeout());
                         return isSmall ? timed(holder, answer) : answer;
                     });
-            poll.askUpTo(atOnce);
+            poll.hearsAll = true;
+            poll.askRest();
             if (!poll.hasAskedAll()) {
                 (view.isArchive() ? hedgesOfArchives : hedges).watch(poll, isSmall);
             }
