@@ -38,16 +38,15 @@ final class Pairing<A> {
             boolean hasFill = !poll.retries.isSeconding(earlier.from()) || !poll.retries.isSeconding(answer.from());
             if (hasFill && earlier.voice().agreesWith(answer.voice())) {
                 List<Answer<A>> pair = List.of(earlier, answer);
-                if ((!poll.hearsAll || poll.unanswered().isEmpty())
-                        && !earlier.voice().seemsResumedBeside(answer.voice())
+                if (!earlier.voice().seemsResumedBeside(answer.voice())
                         && !answer.voice().seemsResumedBeside(earlier.voice())) {
                     // The next reads then begin with these two.
-                    for (Answer<A> passed : poll.hearsAll ? List.<Answer<A>>of() : doubtful) {
+                    for (Answer<A> passed : doubtful) {
                         if (!passed.from().equals(earlier.from())) {
                             poll.shared.choice().passOver(passed.from());
                         }
                     }
-                    poll.complete(poll.hearsAll && !doubtful.isEmpty() ? withTheRow(pair) : pair);
+                    poll.complete(pair);
                     return;
                 }
                 doubtful = doubtful.isEmpty() || LEAST_DOUBTFUL.compare(pair, doubtful) < 0 ? pair : doubtful;
@@ -56,15 +55,6 @@ final class Pairing<A> {
         if (!wasDoubtful && hasDoubtfulQuorum()) {
             awaitTheRest();
         }
-    }
-
-    /** This prototype only measures the cost: it does not merge the third answer. */
-    private List<Answer<A>> withTheRow(List<Answer<A>> pair) {
-        return poll.answers.stream()
-                .filter(it -> it.from().equals(poll.holders.get(0)) && !pair.contains(it))
-                .findFirst()
-                .map(first -> List.of(first, pair.get(1)))
-                .orElse(pair);
     }
 
     private void awaitTheRest() {

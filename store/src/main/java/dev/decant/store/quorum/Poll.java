@@ -33,9 +33,6 @@ final class Poll<A> {
     final List<String> reasons = new ArrayList<>();
     final Retries retries;
 
-    /** Whether it waits for the third replica, as any of the first two may be on a resumed machine. */
-    boolean hearsAll;
-
     private final Pairing<A> pairing = new Pairing<>(this);
     private final Ear<A> ear;
     private final Asker<A> ask;

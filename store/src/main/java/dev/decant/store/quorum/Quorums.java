@@ -151,12 +151,11 @@ public final class Quorums {
                         CompletableFuture<Answer<A>> answer = peers.call(
                                 holder,
                                 call,
-                                worded(turn >= 1 ? brief : request, evenIfUnfilled),
+                                worded(turn == 1 ? brief : request, evenIfUnfilled),
                                 limits.callTimeout());
                         return isSmall ? timed(holder, answer) : answer;
                     });
-            poll.hearsAll = true;
-            poll.askRest();
+            poll.askUpTo(atOnce);
             if (!poll.hasAskedAll()) {
                 (view.isArchive() ? hedgesOfArchives : hedges).watch(poll, isSmall);
             }
