@@ -3,6 +3,7 @@ package dev.decant.protocol.sites;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
@@ -28,6 +29,9 @@ public final class SiteRegistry {
     static final MetadataPartition FACTS = MetadataPartition.everywhere("sites");
     /** Empty, until another site writes there that this one is retired. */
     public static final MetadataPartition NOTICE = MetadataPartition.ofSite("retired");
+
+    /** An empty row for each added site that may have served. Every site has it before that one does, unlike its ACTIVE. */
+    private static final MetadataPartition SERVING = MetadataPartition.everywhere("sites-serving");
 
     private static final int PAGE_LINES = 1000;
 
@@ -64,6 +68,16 @@ public final class SiteRegistry {
         return read(catalog, site)
                 .thenApply(facts -> facts.hasReached(site, SiteFact.Stage.ADDED)
                         && !facts.hasReached(site, SiteFact.Stage.COUNTED));
+    }
+
+    /** Whether it has surely served no client, even if it is counted. Only from format level 6 on, as earlier movers do not say so. */
+    public static CompletableFuture<Boolean> hasNeverServed(MetadataReads.Source catalog, String site) {
+        return read(catalog, site)
+                .thenCompose(facts -> facts.isJoining(site)
+                        ? MetadataReads.all(catalog, SERVING, PAGE_LINES)
+                                .thenApply(rows ->
+                                        rows.stream().noneMatch(it -> it.key().equals(site)))
+                        : CompletableFuture.completedFuture(false));
     }
 
     private static CompletableFuture<SiteFacts> read(MetadataReads.Source catalog, String site) {
@@ -121,7 +135,15 @@ public final class SiteRegistry {
 
     /** Writes how far a new site has come. Done once every site's catalog has that. */
     public CompletableFuture<Void> announce(String site, SiteFact.Stage stage) {
-        return record(List.of(known.reaching(site, stage))).thenCompose(written -> settle());
+        return (stage == SiteFact.Stage.ACTIVE ? foretellServing(site) : Async.done())
+                .thenCompose(told -> record(List.of(known.reaching(site, stage))))
+                .thenCompose(written -> settle());
+    }
+
+    private CompletableFuture<?> foretellServing(String site) {
+        return ports.metadata()
+                .write(SERVING, List.of(new MetadataRow(site, Fact.STAMP, new byte[0])))
+                .thenCompose(written -> ports.metadata().settle(SERVING, site, 1));
     }
 
     /** Whether this site has heard that the others go on without it. */

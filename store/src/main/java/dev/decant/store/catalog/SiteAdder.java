@@ -1,6 +1,7 @@
 package dev.decant.store.catalog;
 
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Unavailable;
@@ -184,11 +185,16 @@ public record SiteAdder(StoreClient store) {
                         : CompletableFuture.completedFuture(Call.NOTHING));
     }
 
-    /** Whether this site has never served, by another site's catalog: its own may not have joined yet. */
-    public CompletableFuture<Boolean> isUncountedIn(String other) {
-        return SiteRegistry.isUncounted(
-                (partition, from, limit) -> store.catalog().readIn(other, partition, from, limit),
-                store.access().site());
+    /** Whether this site has acknowledged nothing in that group, by another site's catalog: its own may not have joined yet. */
+    public CompletableFuture<Boolean> isNewTo(String other, Group group) {
+        MetadataReads.Source catalog =
+                (partition, from, limit) -> store.catalog().readIn(other, partition, from, limit);
+        // A counted site's catalog has facts that others act on, and another group may have guests.
+        boolean isOnlyForOwnClients =
+                !Group.isCatalog(group.id()) && group.only().isEmpty();
+        return isOnlyForOwnClients && store.quorums().level().hasReached(FormatLevel.V6)
+                ? SiteRegistry.hasNeverServed(catalog, store.access().site())
+                : SiteRegistry.isUncounted(catalog, store.access().site());
     }
 
     /** In a site that was added, names its holders in each group that lacks them. */

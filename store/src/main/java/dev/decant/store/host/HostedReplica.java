@@ -160,7 +160,7 @@ final class HostedReplica implements Roster {
 
     @Override
     public CompletableFuture<Boolean> isSiteNewTo(String other) {
-        return new SiteAdder(store).isUncountedIn(other);
+        return new SiteAdder(store).isNewTo(other, group());
     }
 
     @Override
