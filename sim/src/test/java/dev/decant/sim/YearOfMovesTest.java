@@ -90,7 +90,6 @@ class YearOfMovesTest {
     private static World world;
     private static Deployment deployment;
     private static long calls;
-    private static long linesRead;
     private static Count half;
     private static Count whole;
 
