@@ -11,6 +11,11 @@ import dev.decant.operations.feeds.FeedQuery;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
+import dev.decant.sim.nodes.SimulatedNetwork;
+import dev.decant.sim.nodes.SimulatedNode;
+import dev.decant.sim.nodes.SimulatedStore;
+import dev.decant.sim.nodes.StoreWorld;
+import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +34,7 @@ class FeedRepeatsTest extends FeedSite {
     private final Set<String> written = new TreeSet<>();
 
     FeedRepeatsTest() {
-        super(World.small(1, List.of("east")));
+        super(StoreWorld.founded(1, SimulatedStore.Shape.of(3, StoreLimits.STANDARD), "east"));
     }
 
     @Test
@@ -63,6 +68,31 @@ class FeedRepeatsTest extends FeedSite {
         assertThat(early).filteredOn(it -> !it.changes().isEmpty()).hasSize(1);
         assertThat(early).filteredOn(it -> !it.isCaughtUp()).hasSize(2);
         assertThat(late).filteredOn(it -> !it.changes().isEmpty()).hasSize(2);
+    }
+
+    @Test
+    void itAlsoWaitsForATwinThatHasYetToReachTheReplicaWhichItAsks() {
+        Feed feed = feedOf("hot");
+        move("hot", "cold", HELD);
+        world.runFor(ofMinutes(1));
+        for (SimulatedNode slow : world.nodes().nodesOf("hot", 0)) {
+            List<SimulatedNetwork.Exchange> late = new ArrayList<>();
+            world.nodes()
+                    .network()
+                    .intercept(exchange -> late.isEmpty()
+                            && exchange.address().equals(slow.self().address())
+                            && exchange.call().names().anyMatch("write"::equals)
+                            && late.add(exchange));
+            write("k" + written.size());
+            List<FeedPage> first = world.await(pagesOf(feed));
+            late.forEach(SimulatedNetwork.Exchange::serve);
+            take(feed, first);
+            world.runFor(ofMillis(500));
+            readAllSegments(feed);
+        }
+
+        assertThat(keysGiven()).isEqualTo(written);
+        assertThat(given).hasSameSizeAs(written);
     }
 
     /** The feed has passed all of the target's log, which has no entry for what the fill brought. */

@@ -40,6 +40,9 @@ final class Repeats {
     /** An entry whose write is older waits no longer for its twin, whose segment may have no reader. */
     private static final Duration LONGEST_WAIT = Duration.ofMinutes(2);
 
+    /** While writes go to both copies, one that is younger may have yet to reach the replica that is asked for its twin. */
+    private static final Duration ON_ITS_WAY = Duration.ofSeconds(2);
+
     /** A page is not held up for longer by the other copy. One that has been that slow is left alone for a while. */
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -175,6 +178,9 @@ final class Repeats {
                 boolean comesSecond = found.flatMap(it -> it.top().order().target())
                         .filter(it -> it.id().equals(shard.storage()))
                         .isPresent();
+                if (comesSecond && !others.isEmpty() && view.live().size() > 1) {
+                    heads.stream().filter(it -> isYoungerThan(ON_ITS_WAY, it)).forEach(waiting::add);
+                }
                 return others.isEmpty()
                         ? completedFuture(Verdict.NONE)
                         : askAll(others, comesSecond).thenCompose(asked -> conclude());
@@ -214,13 +220,13 @@ final class Repeats {
                                         .add(heads.get(it)));
                         twins.ahead().stream()
                                 .map(heads::get)
-                                .filter(it -> comesSecond && isYoung(it))
+                                .filter(it -> comesSecond && isYoungerThan(LONGEST_WAIT, it))
                                 .forEach(waiting::add);
                     });
         }
 
-        boolean isYoung(RowHead head) {
-            return Math.abs(loop.wallMicros() - head.greatestMicros()) < LONGEST_WAIT.toNanos() / 1000;
+        boolean isYoungerThan(Duration age, RowHead head) {
+            return Math.abs(loop.wallMicros() - head.greatestMicros()) < age.toNanos() / 1000;
         }
 
         /**
