@@ -370,6 +370,11 @@ class ExitCodesTest {
     }
 
     @Test
+    void listIsNotTakenForABackupsFolder() {
+        assertThat(decant("backup list").exits(USAGE).err()).contains("decant backup schedules");
+    }
+
+    @Test
     void aRestoreLeavesAloneATableThatARacingCreationMade() {
         String document = "{'key':'k','version':'" + "0".repeat(31) + "1','doc':'{}'}";
         answers("GET /v1/status", "200 {'site':'east'}");

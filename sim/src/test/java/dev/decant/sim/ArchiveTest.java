@@ -237,6 +237,21 @@ class ArchiveTest {
     }
 
     @Test
+    void aSiteThatHasLostAnObjectCopiesItsShardsAgainOnceItsFoldersAreGone() {
+        Storage archived = move("cold");
+        put(0, "k1", "{\"second\":1}");
+        world.runFor(Duration.ofSeconds(2));
+        bucket.lose(objectsIn("east").get(0));
+
+        nodes.forEach(SimulatedNode::empty);
+        nodes.forEach(SimulatedNode::restart);
+
+        await(() -> nodes.stream().allMatch(it -> isServedBy(it, archived)));
+        assertThat(nodes).allSatisfy(it -> assertThat(rowsOn(it, archived)).hasSizeLessThan(KEYS / 3));
+        expectAllDocuments();
+    }
+
+    @Test
     void aMoveOutWaitsForAMissingObject() {
         move("cold");
         bucket.hide(objectsIn("east").get(0));
@@ -249,6 +264,30 @@ class ArchiveTest {
         bucket.showAll();
         await(() -> status(move).step() == Step.PURGED);
         expectAllDocuments();
+    }
+
+    @Test
+    void movesThatWaitForTheBucketHoldUpNoOther() {
+        List<String> others = IntStream.range(0, 80).mapToObj(it -> "other" + it).toList();
+        ask(0, role -> Async.map(others, it -> role.tables().create(it, "hot", 1, Optional.empty(), "test")));
+        world.runFor(Duration.ofSeconds(20));
+        ask(0, role -> Async.map(others, it -> role.documents().put(TableRef.named(it), Key.of("k"), "{}".getBytes(UTF_8))));
+        world.runFor(Duration.ofSeconds(15));
+        ask(0, role -> Async.map(others, it -> role.moves().start(TableRef.named(it), to("cold", 1), "test")));
+        await(() -> bucket.archived().size() >= 2 * others.size());
+        world.runFor(Duration.ofSeconds(30));
+        bucket.setDown(true);
+        ask(0, role -> Async.map(others, it -> role.moves().start(TableRef.named(it), to("hot", 1), "test")));
+        world.runFor(Duration.ofSeconds(10));
+
+        String move = ask(0, role -> role.moves().start(TABLE, to("hot", 4), "test")).order().moveId();
+        world.runFor(Duration.ofSeconds(30));
+
+        assertThat(status(move).step()).isEqualTo(Step.PURGED);
+    }
+
+    private static MoveRequest to(String placement, int shards) {
+        return new MoveRequest(Optional.of(placement), Optional.of(shards), Order.Terms.retaining(Duration.ZERO), Optional.empty());
     }
 
     @Test

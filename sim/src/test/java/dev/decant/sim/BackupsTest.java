@@ -1,5 +1,8 @@
 package dev.decant.sim;
 
+import dev.decant.operations.feeds.Feed;
+import dev.decant.operations.feeds.FeedPage;
+import dev.decant.operations.feeds.FeedQuery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -599,6 +602,29 @@ class BackupsTest {
                             "%s is %s, was saved as %s, and had write %s with %s",
                             key, after.get(key), saved.get(key), kinds.get(key), failure)
                     .isTrue();
+        }
+    }
+
+    @Test
+    void aFeedInEachSiteReportsTheRowsOfARestore() {
+        deploy();
+        String point = point();
+        List<SimulatedProcess<ServerRole>> readers = List.of(deployment.serversOf(0).get(0), deployment.serversOf(1).get(0));
+        List<Feed> feeds = readers.stream().map(it -> world.await(it.ask(role -> role.feeds().create("f", "r")))).toList();
+
+        expectRestores(choiceOf(point), withVersions());
+
+        for (int site = 0; site < readers.size(); site++) {
+            SimulatedProcess<ServerRole> reader = readers.get(site);
+            Feed feed = feeds.get(site);
+            Map<String, String> reported = new TreeMap<>();
+            await(() -> {
+                FeedPage page = world.await(reader.ask(role -> role.feeds().read(feed, new FeedQuery("f", "r", 0, 1, 100, Duration.ZERO), () -> true)));
+                page.changes().forEach(it -> reported.put(it.row().key().text(), new String(it.row().text(), UTF_8)));
+                world.await(reader.ask(role -> role.feeds().acknowledge(feed, page.ack())));
+                return reported.size() >= KEYS;
+            });
+            assertThat(reported).isEqualTo(documents());
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.decant.store.transfer;
 
+import java.util.stream.Collectors;
+import dev.decant.store.format.ShardRecord;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -122,9 +124,11 @@ final class ObjectSweeper {
         String shards = archive.names().shards();
         return archive.bucket().list(shards).thenAccept(folders -> {
             listAt = now + bench.limits().archiveSweepEvery().toNanos();
+            // A question about one that was purged long ago may be refused at first.
+            Set<Shard> served = run.shards(it -> it.state() == ShardState.FILLED).stream().map(ShardRecord::shard).collect(Collectors.toSet());
             folders.stream()
                     .flatMap(it -> archive.names().shardOf(shards + it.name()).stream())
-                    .filter(it -> run.shard(it).state() != ShardState.FILLED)
+                    .filter(it -> !served.contains(it))
                     .forEach(due::add);
         });
     }
