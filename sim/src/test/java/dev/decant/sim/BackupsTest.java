@@ -1,8 +1,5 @@
 package dev.decant.sim;
 
-import dev.decant.operations.feeds.Feed;
-import dev.decant.operations.feeds.FeedPage;
-import dev.decant.operations.feeds.FeedQuery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +9,9 @@ import dev.decant.operations.backup.BackupCommands;
 import dev.decant.operations.backup.BackupJob;
 import dev.decant.operations.backup.JobOutcome;
 import dev.decant.operations.backup.PointChoice;
+import dev.decant.operations.feeds.Feed;
+import dev.decant.operations.feeds.FeedPage;
+import dev.decant.operations.feeds.FeedQuery;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
 import dev.decant.operations.tables.TableRequest;
@@ -609,8 +609,11 @@ class BackupsTest {
     void aFeedInEachSiteReportsTheRowsOfARestore() {
         deploy();
         String point = point();
-        List<SimulatedProcess<ServerRole>> readers = List.of(deployment.serversOf(0).get(0), deployment.serversOf(1).get(0));
-        List<Feed> feeds = readers.stream().map(it -> world.await(it.ask(role -> role.feeds().create("f", "r")))).toList();
+        List<SimulatedProcess<ServerRole>> readers =
+                List.of(deployment.serversOf(0).get(0), deployment.serversOf(1).get(0));
+        List<Feed> feeds = readers.stream()
+                .map(it -> world.await(it.ask(role -> role.feeds().create("f", "r"))))
+                .toList();
 
         expectRestores(choiceOf(point), withVersions());
 
@@ -619,8 +622,11 @@ class BackupsTest {
             Feed feed = feeds.get(site);
             Map<String, String> reported = new TreeMap<>();
             await(() -> {
-                FeedPage page = world.await(reader.ask(role -> role.feeds().read(feed, new FeedQuery("f", "r", 0, 1, 100, Duration.ZERO), () -> true)));
-                page.changes().forEach(it -> reported.put(it.row().key().text(), new String(it.row().text(), UTF_8)));
+                FeedPage page = world.await(reader.ask(role ->
+                        role.feeds().read(feed, new FeedQuery("f", "r", 0, 1, 100, Duration.ZERO), () -> true)));
+                page.changes()
+                        .forEach(it -> reported.put(
+                                it.row().key().text(), new String(it.row().text(), UTF_8)));
                 world.await(reader.ask(role -> role.feeds().acknowledge(feed, page.ack())));
                 return reported.size() >= KEYS;
             });

@@ -73,7 +73,9 @@ public final class BackupVerb extends BucketBackupVerbs implements Callable<Void
         }
         if (folder.toString().equals("list") || folder.toString().equals("ls")) {
             // Every other noun has these verbs, and a slip would save all tables.
-            throw ExitCode.USAGE.because("see: decant backup schedules, or decant backup points. For a folder of that name give ./" + folder);
+            throw ExitCode.USAGE.because(
+                    "see: decant backup schedules, or decant backup points. For a folder of that name give ./"
+                            + folder);
         }
         DocumentCounter tally = options.newTally();
         BackupFolder backup = beginOrResume();

@@ -1,9 +1,10 @@
 package dev.decant.protocol.catalog;
 
-import java.util.HexFormat;
-import dev.decant.protocol.port.MetadataRow;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.protocol.port.MetadataRow;
+import java.util.HexFormat;
+import org.junit.jupiter.api.Test;
 
 /** The list of formats has one sample of an order, with a floor of markers. One that restores has none, and must still end with its source. */
 class RestoringOrderTest {
@@ -13,7 +14,9 @@ class RestoringOrderTest {
 
         MetadataRow row = fact.toRow();
 
-        assertThat(HexFormat.of().formatHex(row.value())).isEqualTo("0201000120303030303030303130303030303030303030303030303030303030303030303703686f741000000000016104746573740000000000000c6d61696e20706f696e742074c373b884");
+        assertThat(HexFormat.of().formatHex(row.value()))
+                .isEqualTo(
+                        "0201000120303030303030303130303030303030303030303030303030303030303030303703686f741000000000016104746573740000000000000c6d61696e20706f696e742074c373b884");
         assertThat(Fact.of(row)).isEqualTo(fact);
     }
 }

@@ -1,7 +1,5 @@
 package dev.decant.store.transfer;
 
-import java.util.stream.Collectors;
-import dev.decant.store.format.ShardRecord;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -10,6 +8,7 @@ import dev.decant.store.archive.ArchiveNames;
 import dev.decant.store.call.Call;
 import dev.decant.store.catalog.NodeRegister;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Tag;
 import dev.decant.store.port.Bucket;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Deletes the objects of an archive's purged shards, for one run of a replica. All three replicas do, so it needs no leader.
@@ -125,7 +125,9 @@ final class ObjectSweeper {
         return archive.bucket().list(shards).thenAccept(folders -> {
             listAt = now + bench.limits().archiveSweepEvery().toNanos();
             // A question about one that was purged long ago may be refused at first.
-            Set<Shard> served = run.shards(it -> it.state() == ShardState.FILLED).stream().map(ShardRecord::shard).collect(Collectors.toSet());
+            Set<Shard> served = run.shards(it -> it.state() == ShardState.FILLED).stream()
+                    .map(ShardRecord::shard)
+                    .collect(Collectors.toSet());
             folders.stream()
                     .flatMap(it -> archive.names().shardOf(shards + it.name()).stream())
                     .filter(it -> !served.contains(it))
