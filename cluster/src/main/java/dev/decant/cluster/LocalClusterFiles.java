@@ -15,6 +15,7 @@ import dev.decant.cluster.layout.StoreFiles;
 import dev.decant.cluster.layout.Topology;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.server.Rehearsal;
 import dev.decant.server.StoreAdmin;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -121,7 +122,9 @@ final class LocalClusterFiles {
     }
 
     private LaunchOptions rigged(String name, String address) throws IOException {
-        return launch(name, FaultHooks.options(address, folder.switches()));
+        List<String> options = new ArrayList<>(FaultHooks.options(address, folder.switches()));
+        options.add("-D" + Rehearsal.PROPERTY + "=false");
+        return launch(name, options);
     }
 
     private LaunchOptions launch(String name, List<String> options) throws IOException {

@@ -2,6 +2,7 @@ package dev.decant.server;
 
 import dev.decant.operations.role.ClusterFounder;
 import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
@@ -41,6 +42,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 
@@ -74,22 +76,9 @@ final class ApiServer implements ProcessRole {
         ProtocolLoop loop = components.ports().loop();
         Aside parser = aside("parser");
         Renderer renderer = new Renderer(aside("renderer"));
-        DocumentWrites writes = new DocumentWrites(
-                role.documents(),
-                role.rounds(),
-                role.counts(),
-                new ReservationSecrets(loop, components.ports().metadata(), new SecureRandom()),
-                components.ports().level());
+        DocumentWrites writes = writesOf(role.documents());
         return List.of(
-                new DocumentRoutes(
-                        role.documents(),
-                        writes,
-                        parser,
-                        renderer,
-                        new ReplicaHints(
-                                role.documents().views(),
-                                components.store().directory(),
-                                components.settings().site())),
+                documentRoutes(writes, parser, renderer),
                 new OpsRoutes(loop, writes, parser, renderer, new ImportThrottle(loop, role.repairs()::hasBacklog)),
                 new ScanRoutes(role.documents(), role.counts(), renderer),
                 new BackupRoutes(role.backups()),
@@ -121,6 +110,33 @@ final class ApiServer implements ProcessRole {
                 new GroupRoutes(components.settings(), components.nodes()),
                 new TopRoutes(role.usage()),
                 new PageRoutes());
+    }
+
+    private DocumentWrites writesOf(Documents documents) {
+        Ports ports = components.ports();
+        return new DocumentWrites(
+                documents,
+                role.rounds(),
+                role.counts(),
+                new ReservationSecrets(ports.loop(), ports.metadata(), new SecureRandom()),
+                ports.level());
+    }
+
+    private DocumentRoutes documentRoutes(DocumentWrites writes, Aside parser, Renderer renderer) {
+        Documents documents = writes.documents();
+        ReplicaHints hints = new ReplicaHints(
+                documents.views(),
+                components.store().directory(),
+                components.settings().site());
+        return new DocumentRoutes(documents, writes, parser, renderer, hints);
+    }
+
+    @Override
+    public Optional<RouteGroup> rehearsal() {
+        Documents staged =
+                role.rehearsal(components.ports(), components.settings(), components.store(), Rehearsal.TABLE);
+        Aside none = Aside.none(components.ports().loop());
+        return Optional.of(documentRoutes(writesOf(staged), none, new Renderer(none)));
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.decant.server;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.TokenShares;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** What tells an API server from a mover. All is called on the loop. */
@@ -10,6 +11,11 @@ interface ProcessRole {
     List<RouteGroup> routes();
 
     TokenShares shares();
+
+    /** What it plays to itself before it takes clients. See {@link Rehearsal}. */
+    default Optional<RouteGroup> rehearsal() {
+        return Optional.empty();
+    }
 
     void start();
 

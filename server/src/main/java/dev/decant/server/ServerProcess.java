@@ -200,8 +200,14 @@ public final class ServerProcess {
                         () -> Async.sleep(loop, START_POLL))
                 // Throws if this process was refused meanwhile, so that it opens no port and reports no health.
                 .thenRun(() -> refusal.getNow(""))
-                .thenCompose(waited -> listen(loop, tls))
+                .thenCompose(waited -> isReady() && !ended.isDone() ? rehearse(loop, tls) : Async.done())
+                .thenCompose(rehearsed -> listen(loop, tls))
                 .thenRun(health::start);
+    }
+
+    private CompletableFuture<Void> rehearse(NettyLoop loop, Optional<SslContext> tls) {
+        Optional<RouteGroup> routes = Rehearsal.isWanted() ? processRole.rehearsal() : Optional.empty();
+        return routes.isEmpty() ? Async.done() : Rehearsal.play(components, loop, tls, routes.get());
     }
 
     private CompletableFuture<Void> startIfAdmitted() {

@@ -91,6 +91,11 @@ public final class ViewCache {
         return entry;
     }
 
+    /** Only for a cache of its own, whose requests reach no real replica: no announcement ever ends this view. */
+    public void pretend(String table, TableView view) {
+        entries.put(table, follow(table, new Entry(), CompletableFuture.completedFuture(view)));
+    }
+
     /** A request has used this key. */
     public void noteUse(String table, Key key) {
         busyKeys.note(table, key);

@@ -205,7 +205,9 @@ public final class HttpListener {
     }
 
     private void sweep() {
-        loop.after(SWEEP_EVERY, this::sweep);
+        if (port.isOpen() || !connections.isEmpty()) {
+            loop.after(SWEEP_EVERY, this::sweep);
+        }
         long since = now() - CLIENT_PATIENCE.toNanos();
         List.copyOf(connections).forEach(connection -> connection.closeIfStalledSince(since));
     }
