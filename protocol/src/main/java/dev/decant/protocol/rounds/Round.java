@@ -88,7 +88,7 @@ final class Round {
     private List<Long> clocks = List.of();
     private long closed;
     private long ballotGroup;
-    private long lostEpoch;
+    private long era;
 
     /** As the requests that have been judged leave it. */
     private Optional<Row> row = Optional.empty();
@@ -202,7 +202,7 @@ final class Round {
         requireGranted(promise);
         requireSettled(promise.epochs().unsettled());
         ballotGroup = promise.group();
-        lostEpoch = promise.epochs().lost();
+        era = promise.epochs().era();
         clocks = promise.clocks();
         inherited = Proposal.inheritedFrom(promise, setting.ports.level());
         closed = inherited.closed();
@@ -252,7 +252,7 @@ final class Round {
                 loop.random(),
                 setting.views::marked,
                 0,
-                setting.ports.level().hasReached(FormatLevel.V6) ? eras -> eras.after(site, lostEpoch) : eras -> eras);
+                setting.ports.level().hasReached(FormatLevel.V6) ? eras -> eras.after(site, era) : eras -> eras);
         Optional<Row> inheritedRow = inherited
                 .stamps()
                 .filter(it -> it.areOutdatedBy(read, site))

@@ -116,13 +116,23 @@ class ErasTest {
     }
 
     @Test
+    void erasNeverFallHoweverManyARowHasHad() {
+        Eras eras = Eras.NONE;
+        for (int i = 1; i < 200_000; i++) {
+            Eras next = eras.after(0, Eras.nameOf(0, i));
+            assertThat(next.bySite().get(0)).isGreaterThanOrEqualTo(eras.bySite().getOrDefault(0, 0L));
+            eras = next;
+        }
+    }
+
+    @Test
     void anEraKeepsItsBytesAndASiteWithoutALossAddsNone() {
         Row plain = after(FIRST, patch("{\"b\":1}"), 2, 0, new Random(1));
         Row marked = after(FIRST, patch("{\"b\":1}"), 2, 7, new Random(1));
 
         assertThat(plain.eras()).isEqualTo(Eras.NONE);
         assertThat(marked.cell()).hasSize(plain.cell().length + 12);
-        assertThat(HexFormat.of().formatHex(marked.cell())).contains("80000002" + "0000000100000007");
+        assertThat(HexFormat.of().formatHex(marked.cell())).contains("80000002" + "0000400070000000");
         assertThat(marked.shownVersion()).isEqualTo(plain.shownVersion());
     }
 
@@ -136,7 +146,7 @@ class ErasTest {
                 random,
                 turn -> turn,
                 0,
-                eras -> eras.after(site, lostEpoch));
+                eras -> eras.after(site, Eras.nameOf(lostEpoch, 0)));
         return change.applyTo(KEY, Optional.of(row), now.withNewTag()).row().orElseThrow();
     }
 

@@ -130,7 +130,7 @@ final class BallotGroups implements BallotStore {
                                     // Either may have an older list, which at worst keeps a round waiting.
                                     Stream.concat(one.body().unsettled().stream(), other.body().unsettled().stream())
                                             .toList(),
-                                    Math.max(one.body().lost(), other.body().lost())),
+                                    Math.max(one.body().era(), other.body().era())),
                             List.of(one.voice().clockMicros(), other.voice().clockMicros()));
                 });
     }

@@ -1,5 +1,8 @@
 package dev.decant.store.replica;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import dev.decant.protocol.row.Version;
+import dev.decant.protocol.row.Eras;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.Safeguard;
@@ -33,6 +36,7 @@ final class BallotKeeper {
     private final Shard shard;
     private final Place epochs;
     private final Place losses;
+    private final Place doubts;
     private final Turnstile turnstile;
 
     BallotKeeper(Core core) {
@@ -40,6 +44,7 @@ final class BallotKeeper {
         this.shard = Shard.ofBallots(core.state().group());
         this.epochs = new Place(shard, BallotCalls.EPOCHS);
         this.losses = new Place(shard, BallotCalls.LOSSES);
+        this.doubts = new Place(shard, BallotCalls.DOUBTS);
         this.turnstile = new Turnstile(core);
     }
 
@@ -58,6 +63,20 @@ final class BallotKeeper {
                             Row loss = Row.claiming(BallotCalls.LOSSES, closedOf(commit.row(losses)) + 1);
                             commit.write(shard, loss, Origin.REPEATED);
                         }));
+    }
+
+    /** For a replica that is about to vote beside one that did not. Both disks may be old ones, so a new era begins. That refuses nothing. */
+    static CompletableFuture<Void> recordDoubt(Core core) {
+        Shard shard = Shard.ofBallots(core.state().group());
+        Place doubts = new Place(shard, BallotCalls.DOUBTS);
+        return core.roster().isFirstRunEver()
+                ? Async.done()
+                : core.queue().submit(WriteQueue.Kind.CLIENT, List.of(doubts), 0, commit -> {
+                    long second = Math.max(
+                            closedOf(commit.row(doubts)) + 1,
+                            MICROSECONDS.toSeconds(core.loop().wallMicros()));
+                    commit.write(shard, Row.deletion(BallotCalls.DOUBTS, new Version(second, 0)), Origin.REPEATED);
+                });
     }
 
     void serve(Handlers handlers) {
@@ -79,7 +98,7 @@ final class BallotKeeper {
         return core.queue()
                 .submitInParts(
                         WriteQueue.Kind.CLIENT,
-                        List.of(epochs, losses),
+                        List.of(epochs, losses, doubts),
                         Rows.places(shard, rows),
                         Rows.weight(rows),
                         (commit, from, to) -> votes.add(vote(commit, rows.subList(from, to), casts)))
@@ -119,7 +138,7 @@ final class BallotKeeper {
                 closedOf(marks),
                 loss,
                 lost.map(BallotCalls::unsettledIn).orElse(List.of()),
-                closedOf(lost));
+                Eras.nameOf(closedOf(lost), closedOf(commit.row(doubts))));
     }
 
     private CompletableFuture<BallotCalls.Entered> enter(BallotCalls.Enter enter) {
