@@ -14,11 +14,13 @@
 
 Only the last was built, and the others are argued.
 
-**The rule.** A site's rounds are one sequence. The first after a loss has read all that the earlier ones are known to have done. So if a row of an earlier era shows more of that site, that is a failed round's, and it is *void*: its turn loses, and its patches are left out. What other sites have patched onto it stays. The rule is in `Row.merge`, so it holds on every route, also one that nobody has found. No clock decides.
+**The rule.** A site's rounds are one sequence. The first of a new era has read all that the earlier ones are known to have done. So if a row of an earlier era shows more of that site, that is a failed round's, and it is *void*: its turn loses, and its patches are left out. What other sites have patched onto it stays. The rule is in `Row.merge`, so it holds on every route, also one that nobody has found. No clock decides.
+
+**A fifth route** showed when we tried two *old* disks in place of lost ones. They pass for a loss of power, so nothing waits, and a merely silent replica was enough to replace the rival. Unlike the wait, an era refuses nothing, so one now begins after every join in doubt of the ballots. Old disks remember no later count, so such an era is named by the join's second. That clock matters only if the snapshot is from before an earlier loss of power too, and the void row was the key's first since.
 
 **The merge is no longer associative, and no such merge can be.** The void put beats another site's patch that it crosses, the rival beats the void put, and the rival keeps that patch. Rows of equal eras merge as before, eras only rise, and every change is logged, so the replicas end alike. Without a void row, eras change no text and no version. `ErasTest` holds all of that as properties.
 
-**The cost** is counted from the code. A site that never lost its ballots stores nothing, and each amended merge compares two empty maps. After a loss, each row that a round of that site changes grows by 12 bytes. No call or sync is added, and a move pays nothing. It begins at format level 6.
+**The cost** is counted from the code. A site whose ballots have never been in doubt stores nothing, and each amended merge compares two empty maps. Afterwards each row that a round of that site changes grows by 12 bytes. A batch of votes looks at one more row. No call or sync is added to a request, and a move pays nothing. It begins at format level 6.
 
 **A wrong guess.** The wait of 4082 looked needless now, and three of its stories did pass without their rules. But it still keeps the row from being *shown*, so they now read it in the other site.
 
@@ -28,4 +30,4 @@ Only the last was built, and the others are argued.
 - An acknowledged write that both of its table's disks have lost is void too, if one of them is put back after a later era has changed the key. Before, a put of that kind replaced the later write.
 - An import takes the eras of the row that it finds. One that crosses the key's first round after a loss can be void.
 
-**Tests.** Six stories whose names begin with `a-void-row` or `a-void-patch` break a promise without the rule.
+**Tests.** Six stories whose names begin with `a-void-row` or `a-void-patch` break a promise without the rule. The checkers excuse old ballots, so `a-void-row-outlives-ballots-that-went-back-unnoticed` pins its answer.

@@ -120,7 +120,8 @@ class ErasTest {
         Eras eras = Eras.NONE;
         for (int i = 1; i < 200_000; i++) {
             Eras next = eras.after(0, Eras.nameOf(0, i));
-            assertThat(next.bySite().get(0)).isGreaterThanOrEqualTo(eras.bySite().getOrDefault(0, 0L));
+            assertThat(next.bySite().get(0))
+                    .isGreaterThanOrEqualTo(eras.bySite().getOrDefault(0, 0L));
             eras = next;
         }
     }

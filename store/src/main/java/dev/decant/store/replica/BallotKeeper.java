@@ -1,17 +1,17 @@
 package dev.decant.store.replica;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import dev.decant.protocol.row.Version;
-import dev.decant.protocol.row.Eras;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Eras;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
+import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.BallotCalls;
 import dev.decant.store.call.Call;
