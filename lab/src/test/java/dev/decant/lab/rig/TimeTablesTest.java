@@ -49,6 +49,7 @@ class TimeTablesTest {
                 .contains("| a node has work that waits for its budget | 10% |")
                 .contains("| a node has no work, and waits for other machines | 0% |")
                 .containsPattern("\\| late, m3 \\| 40.0 \\| 40.0 \\|.*\\| 40.0 \\| 3.0 \\| 0.0 \\|")
+                .contains("| building | 440 | 500 | 0.5 | 0.9 | m3 | 500 |")
                 .contains("| work | 220 |");
     }
 
@@ -64,14 +65,16 @@ class TimeTablesTest {
     }
 
     @Test
-    void aMetricIsSummedOverItsLabels() {
+    void aMetricIsSummedOverItsLabelsButForAStage() {
         assertThat(UseProbe.nodeFigures("""
                         # HELP decant_storage_a_total what
                         decant_storage_a_total{x="1 2"} 1.5E1
                         decant_storage_a_total{x="3"} 2
                         decant_storage_b_bucket{le="1"} 9
                         decant_ready 1
-                        """)).isEqualTo(Map.of("decant_storage_a_total", 17.0));
+                        decant_fill_pieces{site="a",stage="reading-back"} 3
+                        decant_fill_pieces{site="a",stage="writing"} 4
+                        """)).isEqualTo(Map.of("decant_storage_a_total", 17.0, "decant_fill_pieces.reading-back", 3.0, "decant_fill_pieces.writing", 4.0));
     }
 
     /** Of its four cores one serves clients, and one takes 1 MB of files a second until it is done, but not while held. */
@@ -91,6 +94,10 @@ class TimeTablesTest {
                             3 * up - worked,
                             UseProbe.RAN + "work",
                             worked,
+                            UseProbe.FILL + "seconds_total.building",
+                            worked,
+                            UseProbe.FILL + "passed_total.building",
+                            2 * worked,
                             NodeTime.CHARGED,
                             worked,
                             NodeTime.INGESTED,

@@ -56,7 +56,7 @@ record RocksImages(Database database, Staging staging) implements FileImages {
             if (!refusing(() -> hasNoSequenceNumber(file))) {
                 throw new Unavailable("a file of a copy is damaged");
             }
-            refusing(() -> read(file, entries -> {
+            refusing(() -> read(file, true, entries -> {
                 if (!isWithin(entries, from, to)) {
                     throw new Unavailable("a file has other keys than it should");
                 }
@@ -104,13 +104,13 @@ record RocksImages(Database database, Staging staging) implements FileImages {
                     FileChannel out = FileChannel.open(file.path(), StandardOpenOption.WRITE)) {
                 ImageParts.forEach(
                         image, new StageClock(DiskActivity.UNHEARD::begin), part -> refusing(() -> out.write(part)));
-                return read(file.path(), RocksImages::all);
+                return read(file.path(), true, RocksImages::all);
             }
         });
     }
 
     static List<Disk.Entry> entriesOf(Path file) throws RocksDBException {
-        return read(file, RocksImages::all);
+        return read(file, true, RocksImages::all);
     }
 
     private static List<Disk.Entry> all(SstFileReaderIterator in) throws RocksDBException {
@@ -123,7 +123,7 @@ record RocksImages(Database database, Staging staging) implements FileImages {
     }
 
     /** RocksDB checks a filter only as it caches it. The shared cache would not do, as it may have those of another copy. */
-    private static <T> T read(Path file, Reading<T> reading) throws RocksDBException {
+    private static <T> T read(Path file, boolean checksAll, Reading<T> reading) throws RocksDBException {
         try (Options options = new Options();
                 BloomFilter filter = new BloomFilter();
                 LRUCache own = new LRUCache(1 << 20, 0);
@@ -134,7 +134,9 @@ record RocksImages(Database database, Staging staging) implements FileImages {
                 ReadOptions plain = new ReadOptions()) {
             plain.setFillCache(false).setReadaheadSize(KeyRange.READAHEAD_BYTES);
             reader.open(file.toString());
-            reader.verifyChecksum();
+            if (checksAll) {
+                reader.verifyChecksum();
+            }
             try (SstFileReaderIterator entries = reader.newIterator(plain)) {
                 return reading.of(entries);
             }
@@ -211,7 +213,8 @@ record RocksImages(Database database, Staging staging) implements FileImages {
         public Image finish(BiConsumer<ByteBuffer, ByteBuffer> reader) {
             return refusing(() -> {
                 out.finish();
-                read(file.path(), entries -> {
+                // Reading checks the blocks of rows, and each receiver checks all.
+                read(file.path(), false, entries -> {
                     showAll(entries, reader);
                     return true;
                 });
