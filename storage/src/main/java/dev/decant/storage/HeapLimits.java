@@ -8,7 +8,7 @@ record HeapLimits(long heapBytes) implements StoreLimits {
 
     @Override
     public int piecesAtOnce() {
-        return (int) Math.max(STANDARD.piecesAtOnce(), Math.min(MOST_PIECES, heapBytes / 64 / pieceBytes()));
+        return (int) Math.max(STANDARD.piecesAtOnce(), Math.min(MOST_PIECES, heapBytes / 40 / pieceBytes()));
     }
 
     @Override

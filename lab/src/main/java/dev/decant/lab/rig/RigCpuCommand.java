@@ -1,5 +1,7 @@
 package dev.decant.lab.rig;
 
+import dev.decant.lab.load.TargetServers;
+import java.util.Optional;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -39,9 +41,12 @@ final class RigCpuCommand implements Callable<Integer> {
             description = "For --use: the URL of the metrics of this machine's storage node or mover.")
     private @Nullable URI metrics;
 
+    @Option(names = "--cluster", description = "For a mover's metrics: a cluster.json, whose token they need.")
+    private @Nullable Path cluster;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        UseProbe probe = new UseProbe(pids, metrics);
+        UseProbe probe = new UseProbe(pids, metrics, cluster == null ? Optional.empty() : Optional.of(TargetServers.read(cluster).token()));
         while (untilFile == null || !Files.exists(untilFile)) {
             Thread.sleep(1000 - System.currentTimeMillis() % 1000);
             long second = Math.round(System.currentTimeMillis() / 1e3);

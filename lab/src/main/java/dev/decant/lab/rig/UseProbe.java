@@ -1,5 +1,6 @@
 package dev.decant.lab.rig;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -40,11 +41,13 @@ final class UseProbe {
 
     private final Path pidFolder;
     private final @Nullable URI metrics;
+    private final Optional<String> token;
     private final Map<String, Double> threadTotals = new TreeMap<>();
     private Map<Path, ThreadTimes> threads = Map.of();
 
     /** @param pidFolder has a file NAME.pid for each process whose threads are counted */
-    UseProbe(Path pidFolder, @Nullable URI metrics) {
+    UseProbe(Path pidFolder, @Nullable URI metrics, Optional<String> token) {
+        this.token = token;
         this.pidFolder = pidFolder;
         this.metrics = metrics;
     }
@@ -153,9 +156,10 @@ final class UseProbe {
     }
 
     /** A node that is down or slow leaves a gap. */
-    private static String scrape(URI metrics) {
+    private String scrape(URI metrics) {
         try {
             URLConnection connection = metrics.toURL().openConnection();
+            token.ifPresent(it -> connection.setRequestProperty("Authorization", "Bearer " + it));
             connection.setConnectTimeout(SCRAPE_MILLIS);
             connection.setReadTimeout(SCRAPE_MILLIS);
             try (InputStream body = connection.getInputStream()) {

@@ -1,5 +1,6 @@
 package dev.decant.lab.rig;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.lab.rig.BatchTimeline.Period;
@@ -58,7 +59,7 @@ class TimeTablesTest {
         Files.writeString(pids.resolve("own.pid"), ProcessHandle.current().pid() + "\n");
         Files.writeString(pids.resolve("ended.pid"), "0\n");
 
-        Map<String, Double> figures = new UseProbe(pids, null).read();
+        Map<String, Double> figures = new UseProbe(pids, null, Optional.empty()).read();
 
         assertThat(figures.get(UseProbe.COMPUTING)).isPositive();
         assertThat(figures.get(UseProbe.RAN + "compiler")).isPositive();

@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 final class LoadsElsewhere {
     private static final Duration MOST_PATIENCE = Duration.ofSeconds(30);
     private static final Duration LEAST_REST = Duration.ofMillis(200);
-    private static final int LOOKS_IN_A_PATIENCE = 30;
+    private static final int LOOKS_IN_A_PATIENCE = 60;
     private static final double WHOLE = 0.999;
 
     private final ProtocolLoop loop;

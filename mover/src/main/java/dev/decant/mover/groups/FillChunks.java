@@ -35,6 +35,9 @@ public final class FillChunks {
     private static final int MOST_CUTS = 4096;
     private static final int VERIFIER = 1;
 
+    /** In units of a small site's lanes. */
+    private static final int LANES_A_GROUP = 2;
+
     /** Each verification by the log reads all that the shard has logged since its load, and a huge prefix has only one chunk at a time. */
     private static final int MOST_CHUNKS_IN_ONE = 16;
 
@@ -93,7 +96,7 @@ public final class FillChunks {
                                 .computeIfAbsent(
                                         new Destination(
                                                 Shard.of(pass.to(), rest.from()).group(), priority),
-                                        first -> new ConcurrencyLimiter(settings.limits()::lanes))
+                                        first -> new ConcurrencyLimiter(() -> LANES_A_GROUP * settings.limits().lanes()))
                                 .pass(chunk)
                         : chunk.get();
             }

@@ -20,10 +20,13 @@ public record SitePace(Limits limits, BackgroundControl control, IntSupplier mov
 
     private static final int MOST_TIMES_THE_LARGE_MOVES = 4;
     private static final double LEAST_CHUNKS_A_NODE = 3;
-    private static final double MOST_CHUNKS_A_NODE = 5.5;
-    private static final double PERCENT_FOR_A_CHUNK = 7;
+    private static final double MOST_CHUNKS_A_NODE = 12;
+    private static final double PERCENT_FOR_A_CHUNK = 4;
 
-    /** Chunks in flight. A node's budget cannot be saved up, so each should always have one in hand, and more if the busier ones have cores to spare. */
+    /**
+     * Chunks in flight. A node's budget cannot be saved up, so each should always have one in hand, and more if the busier ones have cores
+     * to spare. A chunk spends half of its time on calls before any node has it, some of them to other sites. Journal 4401.
+     */
     public int lanes() {
         double each =
                 Math.max(LEAST_CHUNKS_A_NODE, Math.min(MOST_CHUNKS_A_NODE, control.lowBudget() / PERCENT_FOR_A_CHUNK));

@@ -292,8 +292,10 @@ final class PieceReceiver {
                 .thenApply(done -> Outcome.DONE);
     }
 
-    private static Optional<WorkPriority> paceOf(Verify verify) {
-        return verify.pace().map(it -> it.forBytes(verify.bytes()));
+    /** By the log it reads only a page at a time, and would else wait behind all files that have yet to be fetched. */
+    private Optional<WorkPriority> paceOf(Verify verify) {
+        long bytes = verify.changes().isPresent() ? bench.limits().pageBytes() : verify.bytes();
+        return verify.pace().map(it -> it.forBytes(bytes));
     }
 
     private CompletableFuture<Void> count(Verify verify, Verified soFar) {
