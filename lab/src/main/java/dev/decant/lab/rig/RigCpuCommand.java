@@ -1,12 +1,12 @@
 package dev.decant.lab.rig;
 
 import dev.decant.lab.load.TargetServers;
-import java.util.Optional;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -46,7 +46,12 @@ final class RigCpuCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        UseProbe probe = new UseProbe(pids, metrics, cluster == null ? Optional.empty() : Optional.of(TargetServers.read(cluster).token()));
+        UseProbe probe = new UseProbe(
+                pids,
+                metrics,
+                cluster == null
+                        ? Optional.empty()
+                        : Optional.of(TargetServers.read(cluster).token()));
         while (untilFile == null || !Files.exists(untilFile)) {
             Thread.sleep(1000 - System.currentTimeMillis() % 1000);
             long second = Math.round(System.currentTimeMillis() / 1e3);

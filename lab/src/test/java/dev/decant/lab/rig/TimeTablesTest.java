@@ -1,6 +1,5 @@
 package dev.decant.lab.rig;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.lab.rig.BatchTimeline.Period;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,7 +75,14 @@ class TimeTablesTest {
                         decant_ready 1
                         decant_fill_pieces{site="a",stage="reading-back"} 3
                         decant_fill_pieces{site="a",stage="writing"} 4
-                        """)).isEqualTo(Map.of("decant_storage_a_total", 17.0, "decant_fill_pieces.reading-back", 3.0, "decant_fill_pieces.writing", 4.0));
+                        """))
+                .isEqualTo(Map.of(
+                        "decant_storage_a_total",
+                        17.0,
+                        "decant_fill_pieces.reading-back",
+                        3.0,
+                        "decant_fill_pieces.writing",
+                        4.0));
     }
 
     /** Of its four cores one serves clients, and one takes 1 MB of files a second until it is done, but not while held. */

@@ -96,7 +96,8 @@ public final class FillChunks {
                                 .computeIfAbsent(
                                         new Destination(
                                                 Shard.of(pass.to(), rest.from()).group(), priority),
-                                        first -> new ConcurrencyLimiter(() -> LANES_A_GROUP * settings.limits().lanes()))
+                                        first -> new ConcurrencyLimiter(() -> LANES_A_GROUP
+                                                * settings.limits().lanes()))
                                 .pass(chunk)
                         : chunk.get();
             }

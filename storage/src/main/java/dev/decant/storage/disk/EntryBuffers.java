@@ -1,8 +1,6 @@
 package dev.decant.storage.disk;
 
 import java.nio.ByteBuffer;
-import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 
 /** Where a thread's reads in place put each entry. What is too large for them gets an array. */
 record EntryBuffers(ByteBuffer key, ByteBuffer value) {
@@ -17,8 +15,17 @@ record EntryBuffers(ByteBuffer key, ByteBuffer value) {
     private static final ThreadLocal<ByteBuffer> LARGE =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(LARGE_BYTES));
 
+    private static final ThreadLocal<ByteBuffer> OF_FILES =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(KEY_BYTES + LARGE_BYTES));
+
     static EntryBuffers ofThisThread() {
         return new EntryBuffers(OWN.get().slice(0, KEY_BYTES), OWN.get().slice(KEY_BYTES, VALUE_BYTES));
+    }
+
+    /** Others than those, since a scan's visitor may read a file, and then goes on with the scan's entry. */
+    static EntryBuffers forAFile() {
+        return new EntryBuffers(
+                OF_FILES.get().slice(0, KEY_BYTES), OF_FILES.get().slice(KEY_BYTES, LARGE_BYTES));
     }
 
     /** It is empty, and none of those of {@link #ofThisThread}. */
@@ -26,17 +33,11 @@ record EntryBuffers(ByteBuffer key, ByteBuffer value) {
         return LARGE.get().clear();
     }
 
-    /** @param read puts as much as fits into a buffer, and tells how many bytes there are */
-    static ByteBuffer inLarge(ToIntFunction<ByteBuffer> read, Supplier<byte[]> whole) {
-        ByteBuffer large = large();
-        return read.applyAsInt(large) <= LARGE_BYTES ? large : ByteBuffer.wrap(whole.get());
-    }
-
     boolean fitsKey(int bytes) {
         return bytes <= KEY_BYTES;
     }
 
     boolean fitsValue(int bytes) {
-        return bytes <= VALUE_BYTES;
+        return bytes <= value.capacity();
     }
 }

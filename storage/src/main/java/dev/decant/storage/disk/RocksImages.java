@@ -76,7 +76,7 @@ record RocksImages(Database database, Staging staging) implements FileImages {
 
     private static void showAll(SstFileReaderIterator entries, BiConsumer<ByteBuffer, ByteBuffer> reader)
             throws RocksDBException {
-        EntryBuffers buffers = EntryBuffers.ofThisThread();
+        EntryBuffers buffers = EntryBuffers.forAFile();
         for (entries.seekToFirst(); entries.isValid(); entries.next()) {
             Slices.pause();
             reader.accept(
@@ -85,7 +85,7 @@ record RocksImages(Database database, Staging staging) implements FileImages {
                             : ByteBuffer.wrap(entries.key()),
                     buffers.fitsValue(entries.value(buffers.value().clear()))
                             ? buffers.value()
-                            : EntryBuffers.inLarge(entries::value, entries::value));
+                            : ByteBuffer.wrap(entries.value()));
         }
         entries.status();
     }

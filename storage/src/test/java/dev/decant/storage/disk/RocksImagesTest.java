@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.Disk;
+import dev.decant.store.port.DiskSnapshot;
 import dev.decant.store.port.Image;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,27 @@ class RocksImagesTest {
                     Rows.image(machine.open(), Rows.entries("a", 20), 1 << 20).get(0);
             assertThat(ByteBuffer.wrap(image).order(ByteOrder.LITTLE_ENDIAN).getInt(image.length - 12))
                     .isEqualTo(7);
+        } finally {
+            machine.close();
+        }
+    }
+
+    /** A fill ends a file at the row that its scan has reached, and goes on with that row. */
+    @Test
+    void finishingAFileLeavesAScansEntryAsItWas(@TempDir Path folder) throws IOException {
+        Machine machine = new Machine(folder, 32 << 20);
+        try {
+            Disk disk = machine.open();
+            await(disk.write(Rows.putAll(Rows.entries("a", 3))));
+            List<Disk.Entry> seen = new ArrayList<>();
+            try (DiskSnapshot snapshot = disk.snapshot()) {
+                snapshot.scanInPlace(Disk.Column.ROWS, Rows.FIRST, Rows.LAST, (key, value) -> {
+                    Rows.image(disk, Rows.entries("b", 2), 1 << 20);
+                    return seen.add(Disk.Entry.copyOf(key, value));
+                });
+            }
+
+            assertThat(Rows.of(seen)).isEqualTo(Rows.in(disk));
         } finally {
             machine.close();
         }

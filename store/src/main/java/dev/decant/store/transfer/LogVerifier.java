@@ -93,7 +93,8 @@ final class LogVerifier {
         // The snapshot must be later than those of the comparisons.
         return Async.map(pieces, Piece::comparison)
                 .thenCompose(comparisons -> bench.read(
-                        send.pace().map(it -> it.forBytes(0)), snapshot -> requestFor(snapshot, send, span, pieces, comparisons, fill.run())))
+                        send.pace().map(it -> it.forBytes(0)),
+                        snapshot -> requestFor(snapshot, send, span, pieces, comparisons, fill.run())))
                 .thenCompose(request -> request.isEmpty()
                         ? CompletableFuture.completedFuture(request)
                         : deliver(send, request.get(), wanted).thenApply(isTaken -> request.filter(it -> isTaken)))
