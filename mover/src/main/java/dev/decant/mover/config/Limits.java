@@ -55,7 +55,7 @@ public interface Limits extends ProtocolLimits {
         return 8;
     }
 
-    /** Moves toward one ring that one mover lets out of the queue. This also caps the tables on two storages. */
+    /** Moves toward one ring that one mover lets out of the queue. Up to twice as many more may be on two storages. */
     default int movesAtOnce() {
         return 256;
     }
@@ -187,7 +187,7 @@ public interface Limits extends ProtocolLimits {
 
     /** Of those, how many may still be queued. Any move that an operator orders by hand waits behind them. */
     default int batchQueue() {
-        return 384;
+        return 1024;
     }
 
     /** The same for its large tables. */

@@ -47,6 +47,9 @@ final class AdmissionQueue {
     /** A move is overdue after this long, and a second more for each MiB. */
     private static final Duration IS_DUE = Duration.ofSeconds(30);
 
+    /** While any site has a silent server, each handshake takes a lease. The moves that wait for one would else take up all room. */
+    private static final int FILLED_FOR_A_PLACE = 2;
+
     private record Ticket(
             String table,
             String placement,
@@ -65,6 +68,8 @@ final class AdmissionQueue {
                 .thenComparingLong(Ticket::orderedMicros)
                 .thenComparing(Ticket::moveId));
         final Places<Ticket> underWay;
+        /** Those that have given up their places, as only their handshakes and carries are left. */
+        final Set<Ticket> filled = new HashSet<>();
 
         /** The groups with a node that refuses fills. */
         final Set<Long> crowded = new HashSet<>();
@@ -167,8 +172,18 @@ final class AdmissionQueue {
     }
 
     /** Counts a move that has begun. One that another mover let in is of unknown size, and is counted as small. */
-    void underWay(String table, Order order) {
-        letIn(isPlaced(table, order) ? requireNonNull(places.get(table)) : newPlace(table, order, 0));
+    void underWay(String table, Order order, boolean isFilled) {
+        Place place = isPlaced(table, order) ? requireNonNull(places.get(table)) : newPlace(table, order, 0);
+        Lane lane = place.lane();
+        if (lane.filled.contains(place.ticket())) {
+            return;
+        }
+        letIn(place);
+        if (isFilled && !lane.isLarge && lane.filled.size() < FILLED_FOR_A_PLACE * lane.width.getAsInt()) {
+            lane.filled.add(place.ticket());
+            lane.underWay.leave(place.ticket());
+            refill(lane);
+        }
     }
 
     Stream<FillMeter.Queued> queued() {
@@ -184,6 +199,7 @@ final class AdmissionQueue {
         }
         Lane lane = place.lane();
         lane.queued.remove(place.ticket());
+        lane.filled.remove(place.ticket());
         lane.underWay.leave(place.ticket());
         refill(lane);
     }

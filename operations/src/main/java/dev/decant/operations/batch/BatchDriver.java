@@ -46,6 +46,7 @@ final class BatchDriver {
     private static final int LEAST_QUEUE = 32;
     private static final int LOOKS_A_ROUND = 80;
     private static final int MOST_TURNS = 3;
+    private static final Duration LONG_ROUND = Duration.ofSeconds(3);
     /** A small move that has been queued for this long may be waiting for a slow node, which the next ones need not. */
     private static final Duration QUEUED_FOR_LONG = Duration.ofSeconds(45);
 
@@ -79,6 +80,7 @@ final class BatchDriver {
     private DesiredState obeyed;
     private long reports;
     private long rounds;
+    private long roundBeganAt;
 
     /** How many small moves the last round left queued. The first round goes by a guess of the movers' pace. */
     private long lastQueued = LEAST_QUEUE;
@@ -104,6 +106,7 @@ final class BatchDriver {
         this.turn = turn;
         this.batchProgress = batchProgress;
         this.gate = gate;
+        this.roundBeganAt = ports.loop().nanos();
         this.ofSmall = new BatchWindow(ports.loop());
         this.ofLarge = new BatchWindow(ports.loop());
         this.obeyed = batch.progress().obeyed();
@@ -267,7 +270,11 @@ final class BatchDriver {
         long turns = desired.equals(obeyed) && !desired.isCancel()
                 ? 1 + moving.stream().filter(this::isPassedOver).count() / limits.batchWindow()
                 : 1;
-        long smallTurns = desired.equals(obeyed) && !desired.isCancel()
+        // A silent node makes each round take a timeout or two. By turns, a queue that has long run dry would pass for
+        // full.
+        boolean isPrompt = ports.loop().nanos() - roundBeganAt < LONG_ROUND.toNanos();
+        roundBeganAt = ports.loop().nanos();
+        long smallTurns = desired.equals(obeyed) && !desired.isCancel() && isPrompt
                 ? Math.min(MOST_TURNS, 1 + moving.size() / LOOKS_A_ROUND)
                 : 1;
         long now = rounds++;
