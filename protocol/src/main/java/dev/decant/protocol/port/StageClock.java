@@ -1,6 +1,5 @@
 package dev.decant.protocol.port;
 
-import dev.decant.protocol.support.Async;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -36,8 +35,14 @@ public final class StageClock {
 
     /** Ends whichever stage the piece is in once the work has ended. */
     public <T> CompletableFuture<T> during(Supplier<CompletableFuture<T>> work) {
-        CompletableFuture<T> result = Async.call(work);
-        Async.whenEnded(result, (done, failure) -> end());
+        CompletableFuture<T> result;
+        try {
+            result = work.get();
+        } catch (RuntimeException refusal) {
+            end();
+            throw refusal;
+        }
+        var unused = result.whenComplete((done, failure) -> end());
         return result;
     }
 }
