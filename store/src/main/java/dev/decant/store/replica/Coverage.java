@@ -15,10 +15,13 @@ final class Coverage {
     private record Waiter(LogVector wanted, CompletableFuture<Void> covered) {}
 
     private final Core core;
+    private final Runnable onWait;
     private final Set<Waiter> waiting = new LinkedHashSet<>();
 
-    Coverage(Core core) {
+    /** @param onWait runs whenever somebody has to wait */
+    Coverage(Core core, Runnable onWait) {
         this.core = core;
+        this.onWait = onWait;
     }
 
     boolean isAwaited() {
@@ -42,6 +45,7 @@ final class Coverage {
             }
         });
         core.queue().hurry();
+        onWait.run();
         return covered;
     }
 

@@ -118,8 +118,13 @@ final class Follower {
                         .thenRun(echoes::remember));
     }
 
+    /** Whether a barrier or a move waits for what the streams bring. */
+    boolean isAwaited() {
+        return coverage.isAwaited();
+    }
+
     private boolean isHurried(Duration grace) {
-        return grace.isZero() || coverage.isAwaited();
+        return grace.isZero() || isAwaited();
     }
 
     private CompletableFuture<Void> adopt(

@@ -54,7 +54,7 @@ final class Run implements LocalReplica {
 
     Run(Core core) {
         this.core = core;
-        coverage = new Coverage(core);
+        coverage = new Coverage(core, this::stopSpacing);
         // Work that goes through many shards takes one worker, for one short piece at a time, so that streams find the
         // others free.
         ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> 1);
@@ -128,8 +128,12 @@ final class Run implements LocalReplica {
         return core.queue().tail();
     }
 
-    private void audienceHasCome() {
+    private void stopSpacing() {
         subscriptions.stopSpacing();
+    }
+
+    private void audienceHasCome() {
+        stopSpacing();
         if (!core.roster().otherSites().isEmpty()) {
             tellNeighbours();
         }

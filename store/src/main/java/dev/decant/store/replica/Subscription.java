@@ -116,7 +116,7 @@ final class Subscription {
 
     /** The sender goes by the latest pull, so one more ends its spacing at once. */
     void stopSpacing() {
-        if (flow != null && flow.isSpaced && core.isFar(site)) {
+        if (flow != null && flow.isSpaced && spacing().isZero()) {
             flow.grantCredit(pages() + 1);
         }
     }

@@ -139,10 +139,12 @@ final class Subscriptions implements Subscription.Owner {
         return !Group.isCatalog(core.state().group())
                 && isVoting.getAsBoolean()
                 && hearsAllNeighbours()
+                && !follower.isAwaited()
                 && !(core.isFar(site) && audience.isInSite());
     }
 
     void stopSpacing() {
+        near.values().forEach(Subscription::stopSpacing);
         far.values().forEach(Subscription::stopSpacing);
     }
 

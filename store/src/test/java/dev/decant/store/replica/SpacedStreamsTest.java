@@ -119,6 +119,19 @@ class SpacedStreamsTest {
         assertThat(spaced).isLessThanOrEqualTo(longestBarrier().plus(ofMillis(20)));
     }
 
+    /** As a move does for each piece. No call tells the senders of it. */
+    @Test
+    void aReplicaThatWaitsForANeighboursVectorWaitsNoLongerThanWithoutSpacing() {
+        Duration spaced = longestWaitForANeighbour();
+        group = flowing(new Unspaced(Duration.ZERO));
+        assertThat(spaced).isLessThanOrEqualTo(longestWaitForANeighbour().plus(ofMillis(20)));
+    }
+
+    private Duration longestWaitForANeighbour() {
+        return longestOf(() -> () ->
+                group.loop.await(group.node(0).run().cover(group.node(1).run().vector(), ofSeconds(5))));
+    }
+
     private Duration longestBarrier() {
         Barriers barriers = new Barriers(group.client("site0"), StoreLimits.STANDARD);
         return longestOf(() -> () -> group.loop.await(barriers.pass(ID, "site1", "site0")));
