@@ -37,10 +37,15 @@ A batch is 2,000 reads of the bucket, which wait for 20 ms at 128 to a node: 0.1
 
 **A move into an archive took 150 µs of CPU a row,** against 67 to 75 into `cold` on colder JVMs, and 42 to 49 out again. Each of three receivers unpacks the piece, compresses or compares it, and reads it back. That was not profiled.
 
+## What failed
+
+A replica first borrowed only blocks of which its piece had every row. The scenario then found 8% and 15% more bytes in the site whose node had missed the fill, and a simulated test 45%. A copy leaves out every key that was written while its receiver was away, and one such key spoiled its whole block. Counting the rows on the receiver's own disk as well changed nothing, since it copies before it has caught up. Now a copy between replicas may lack keys, as its verification compares every row anyway.
+
 ## What still binds
 
+- Moves that wait for a bucket keep their places in the mover's queue, as those off a dead ring do.
 - Only a move writes to the bucket. A table that is imported or restored into an archive stays on the nodes until it is moved again, and no plan proposes that.
-- Replicas that take a piece at the same moment each upload it, under one name. A piece that is cut anew while one replica lacks the first try can leave a second copy of that piece: after a killed mover the scenario found 8% and 15% more than in the other site.
+- Replicas that take a piece at the same moment each upload it, under one name. A piece that is cut anew while one replica lacks the first try can leave a second copy of that piece.
 - A put that has failed may land after an erasure has ended. The next listing deletes it.
 - The backstop goes by the bytes on the disk, so it reads only about 1.3 GB of each replica's objects in two weeks. A lost object is mostly found by a request, a backup or a move.
 - A simulated read of the bucket takes no time, so only the scenarios show what waits for one.

@@ -209,6 +209,33 @@ class ArchiveTest {
     }
 
     @Test
+    void norDoesOneThatCopiesTheFillBesideWrites() {
+        nodes.get(0).kill();
+        Storage archived = move("cold");
+        long before = bytesIn("east");
+        List<String> busy =
+                IntStream.range(0, KEYS / 4).mapToObj(it -> "k" + it).toList();
+        busy.forEach(it -> put(0, it, "{}"));
+        world.runFor(Duration.ofSeconds(1));
+        List.of(1, 2)
+                .forEach(
+                        it -> nodes.get(it).drive().setSlow(Duration.ofMillis(5).toNanos()));
+
+        nodes.get(0).restart();
+        for (int round = 0; !isServedBy(nodes.get(0), archived); round++) {
+            assertThat(round).isLessThan(10_000);
+            String document = "{\"round\":" + round + "}";
+            ask(0, role -> Async.map(busy, it -> role.documents().put(TABLE, Key.of(it), document.getBytes(UTF_8))));
+            busy.forEach(it -> documents.put(it, document));
+        }
+        world.runFor(Duration.ofSeconds(2));
+
+        assertThat(bytesIn("east")).isEqualTo(before);
+        nodes.get(1).kill();
+        expectAllDocuments();
+    }
+
+    @Test
     void anEmptyDiskIsRebuiltWithoutTheBucket() {
         Storage archived = move("cold");
         bucket.setDown(true);

@@ -44,6 +44,10 @@ public final class Archive {
 
     record AskBlocks(
             @Tag(1) Shard shard, @Tag(2) Key first, @Tag(3) Key last) {
+        boolean surrounds(Key key) {
+            return first.compareTo(key) <= 0 && key.compareTo(last) <= 0;
+        }
+
         Layout.Span span() {
             return new Layout.Span(Layout.rowKey(shard, first), Layout.after(Layout.rowKey(shard, last)));
         }
@@ -89,11 +93,16 @@ public final class Archive {
         return uploading.contains(shard);
     }
 
-    /** Stores one piece of a fill, and gives all of its rows in the order of their keys to the check. */
+    /**
+     * Stores one piece of a fill, and gives all of its rows in the order of their keys to the check.
+     *
+     * @param isCopy whether it comes from another replica of this shard, and so will be verified by digests
+     */
     public CompletableFuture<Void> load(
             Shard shard,
             List<Parcel> parcels,
             List<Row> loose,
+            boolean isCopy,
             Optional<WorkPriority> pace,
             Function<List<Row>, CompletableFuture<Void>> check) {
         core.queue().requireRoom();
@@ -112,7 +121,7 @@ public final class Archive {
                 })
                 .thenCompose(rows -> rows.isEmpty() || isSealed(shard)
                         ? Async.done()
-                        : store(shard, rows, begun)
+                        : store(shard, rows, isCopy, begun)
                                 .thenCompose(stored -> isSealed(shard) ? Async.done() : check.apply(rows)))
                 .whenComplete((done, failure) -> room.close());
     }
@@ -137,7 +146,7 @@ public final class Archive {
         return rows;
     }
 
-    private CompletableFuture<Void> store(Shard shard, List<Row> rows, Optional<WorkPriority> pace) {
+    private CompletableFuture<Void> store(Shard shard, List<Row> rows, boolean isCopy, Optional<WorkPriority> pace) {
         AskBlocks ask = new AskBlocks(
                 shard, rows.get(0).key(), rows.get(rows.size() - 1).key());
         return neighboursBlocks(ask)
@@ -145,7 +154,7 @@ public final class Archive {
                         .thenCompose(own -> loader.at(pace, () -> {
                             ArchivePlan.Maker plan = new ArchivePlan.Maker(shard, rows, reader);
                             plan.passOver(own);
-                            offered.forEach(plan::borrowFrom);
+                            offered.forEach(blocks -> plan.borrowFrom(blocks, key -> isCopy && ask.surrounds(key)));
                             return plan.finish(
                                     core.context().ports().buckets().compressor(),
                                     core.limits().archiveBlockBytes(),
@@ -158,7 +167,7 @@ public final class Archive {
                         .thenCompose(isReferred -> {
                             if (!isReferred) {
                                 // Another load of these keys has got in between, and the next plan will know of it.
-                                return isSealed(shard) ? Async.done() : store(shard, rows, pace);
+                                return isSealed(shard) ? Async.done() : store(shard, rows, isCopy, pace);
                             }
                             return plan.left().isEmpty()
                                     ? Async.done()

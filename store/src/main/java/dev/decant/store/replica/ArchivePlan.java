@@ -1,6 +1,7 @@
 package dev.decant.store.replica;
 
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.store.archive.Block;
 import dev.decant.store.archive.BlockReader;
@@ -17,13 +18,14 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Where each row of one piece of a fill goes. Rows that a block has already are not stored again, so a piece that is repeated, or copied
  * from a neighbour, adds no second copy to the bucket.
  *
- * @param borrowed neighbours' blocks. The piece covers all of their rows, so they bring the replica nothing that the piece would not
+ * @param borrowed neighbours' blocks whose rows the piece covers, so that they bring the replica nothing that the piece would not
  * @param left for the replica's own disk, in the order of their keys
  */
 record ArchivePlan(List<Block> borrowed, Optional<ObjectBuilder.Built> object, List<Row> left) {
@@ -46,13 +48,18 @@ record ArchivePlan(List<Block> borrowed, Optional<ObjectBuilder.Built> object, L
             new BlockScan(reader, own.iterator()).forEachRemaining(this::keep);
         }
 
-        /** A neighbour's object that cannot be read is no loss, as this replica then stores the rows itself. */
-        void borrowFrom(List<Block> offered) {
+        /**
+         * A neighbour's object that cannot be read is no loss, as this replica then stores the rows itself.
+         *
+         * @param mayLack the keys that the piece need not have. A copy between replicas leaves out all that were written while its receiver
+         *     was away, and most blocks may have one. Its verification compares every row, and logs those that the sender does not cover
+         */
+        void borrowFrom(List<Block> offered, Predicate<Key> mayLack) {
             BlockScan scan = new BlockScan(
                     reader, offered.stream().filter(this::isVacant).toList().iterator());
             try {
                 scan.forEachRemaining(read -> {
-                    if (isVacant(read.block()) && read.entries().stream().allMatch(this::isCovered)) {
+                    if (isVacant(read.block()) && read.entries().stream().allMatch(it -> isCovered(it, mayLack))) {
                         borrowed.add(read.block());
                         keep(read);
                     }
@@ -67,9 +74,11 @@ record ArchivePlan(List<Block> borrowed, Optional<ObjectBuilder.Built> object, L
             return next == null || !next.getValue().overlaps(block);
         }
 
-        private boolean isCovered(Disk.Entry archived) {
+        private boolean isCovered(Disk.Entry archived, Predicate<Key> mayLack) {
             Row row = rows.get(archived.key());
-            return row != null && row.covers(Layout.row(row.key(), archived.value()));
+            return row == null
+                    ? mayLack.test(Layout.keyOf(archived.key()))
+                    : row.covers(Layout.row(row.key(), archived.value()));
         }
 
         private void keep(BlockRows read) {

@@ -176,8 +176,10 @@ final class PieceReceiver {
                 rows -> proof.isEmpty() ? Async.done() : readBack(shard, rows, pace);
         Optional<Archive> archive = run.archive();
         if (archive.isPresent()) {
+            // Only a replica that asks for a shard by itself names its run.
+            boolean isCopy = load.run() != 0 && load.proof().isEmpty();
             return bench.work(Optional.empty(), () -> looseRowsOf(shipment, proof))
-                    .thenCompose(loose -> archive.get().load(shard, shipment.parcels(), loose, pace, check))
+                    .thenCompose(loose -> archive.get().load(shard, shipment.parcels(), loose, isCopy, pace, check))
                     .thenApply(readBack -> {
                         shipment.parcels().forEach(it -> throughput.add(it.bytes()));
                         return true;

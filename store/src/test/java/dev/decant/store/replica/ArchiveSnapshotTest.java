@@ -186,14 +186,15 @@ class ArchiveSnapshotTest {
         Archived it = new Archived(seed);
         Block spoilt = it.blocks.get(it.random.nextInt(it.blocks.size()));
         it.expected.remove(Layout.keyOf(spoilt.last()));
+        boolean mayLack = it.random.nextBoolean();
         it.blocks.sort(Comparator.comparing(Block::first, Arrays::compareUnsigned));
 
         ArchivePlan.Maker maker = new ArchivePlan.Maker(SHARD, List.copyOf(it.expected.values()), it.reader);
-        maker.borrowFrom(it.blocks);
+        maker.borrowFrom(it.blocks, key -> mayLack);
 
         assertThat(maker.finish(Buckets.NONE.compressor(), 1, "").borrowed())
                 .isEqualTo(it.blocks.stream()
-                        .filter(block -> !block.equals(spoilt))
+                        .filter(block -> mayLack || !block.equals(spoilt))
                         .toList());
     }
 

@@ -28,16 +28,16 @@ public final class ArchiveUnderFaults {
     private final List<ClusterProcess> nodes;
     private final BucketObjects objects;
     private final Load archived;
-    private final Load bystander;
+
     private final ScenarioTable subject;
 
-    private ArchiveUnderFaults(ScenarioRun run, Load archived, Load bystander) {
+    private ArchiveUnderFaults(ScenarioRun run, Load archived) {
         this.run = run;
         this.site = run.sites().get(0);
         this.nodes = run.faultCluster().nodes(site, "hot");
         this.objects = BucketObjects.of(run.faultCluster().bucket().config());
         this.archived = archived;
-        this.bystander = bystander;
+
         this.subject = run.subjectOf(archived);
     }
 
@@ -53,7 +53,7 @@ public final class ArchiveUnderFaults {
             }
             try (Traffic slow = archived.start(RequestMix.SEARCHING, run.rate() / 2);
                     Traffic quick = bystander.start(RequestMix.PLAIN, run.rate() / 2)) {
-                new ArchiveUnderFaults(run, archived, bystander).play(slow, quick);
+                new ArchiveUnderFaults(run, archived).play(slow, quick);
             }
             for (Load each : List.of(archived, bystander)) {
                 each.settle(run.limit(ScenarioRun.REPLICATION_SETTLES));
