@@ -13,7 +13,7 @@ import java.util.function.UnaryOperator;
 public final class BatchingDelay {
     private static final int FEW = 4;
     private static final int MANY = 64;
-    private static final int MOST_AT_THE_END = 16;
+    private static final int MOST_AT_THE_END = 10;
     private static final int BATCHES_A_STEP = 6;
     private static final int NODE_CALLS_A_BATCH = 8;
     private static final int BATCHES_A_COHORT = 10;

@@ -14,8 +14,8 @@ import java.util.function.Supplier;
  */
 public final class Cohorts {
 
-    /** About as long as the steps from a fill to its promotion take. */
-    private static final long LAST_FOR_NANOS = Duration.ofSeconds(3).toNanos();
+    /** The slowest site's fills may end this much later, and all sites take the steps after them together. */
+    private static final long LAST_FOR_NANOS = Duration.ofMinutes(2).toNanos();
 
     private final ProtocolLoop loop;
     private final Supplier<Duration> gathering;
@@ -44,7 +44,7 @@ public final class Cohorts {
         });
     }
 
-    /** Whether the fills have just ended, and no more are to come. The time of a batch is then that of these moves' steps. */
+    /** Whether the fills have lately ended, and no more are to come. The time of a batch is then that of these moves' steps. */
     public boolean isLast() {
         return filling == 0 && lastUntil - loop.nanos() > 0 && !areMoreQueued.getAsBoolean();
     }

@@ -54,7 +54,11 @@ final class Fleet {
     }
 
     Fleet(long seed, int nodes, Limits limits) {
-        world = StoreWorld.founded(seed, SimulatedStore.Shape.of(nodes, StoreLimits.STANDARD), "east", "west");
+        this(seed, nodes, limits, "east", "west");
+    }
+
+    Fleet(long seed, int nodes, Limits limits, String... sites) {
+        world = StoreWorld.founded(seed, SimulatedStore.Shape.of(nodes, StoreLimits.STANDARD), sites);
         deployment = new Deployment(world, new Deployment.Shape(1, 2, Duration.ofSeconds(10), limits)).ready();
         deployment.listen((machine, event, subject, detail) -> {
             if (event == Event.ORDERED && detail.startsWith("MOVE")) {
