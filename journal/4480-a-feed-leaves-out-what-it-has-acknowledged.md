@@ -19,7 +19,7 @@ That rule alone leaves the usual case, in which two segments read both entries b
 - It passes a row from below a collection's floor that it may not add to the table. Such rows are always reported.
 - It begins beyond all earlier entries. So only writes with later versions than its creation are left out. That compares two clocks. If they are wrong, it repeats a change, or misses a write from before its creation that was still on its way out of a retained copy.
 
-No test plays those three.
+The stories `a-feed-passes-the-echo-of-a-late-row` and `a-feed-begins-between-a-late-row-and-its-carry` lose a change without the first and the last. No test plays the second.
 
 **A busy key** always has a later entry, so its row says nothing. The replica then looks for the twin in the last 4,096 positions before the feed's.
 
