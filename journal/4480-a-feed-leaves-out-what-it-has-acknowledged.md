@@ -25,6 +25,15 @@ The stories `a-feed-passes-the-echo-of-a-late-row` and `a-feed-begins-between-a-
 
 **What still comes twice.** A write whose source is purged before the feed has passed both entries, as with `retain=0s`. And the writes of a feed that is over two minutes and 4,096 entries of a shard behind in both copies. `FeedRepeatsTest` has eight segments and a busy key through a move and its rollback, and no write comes twice.
 
+**On real processes** four segments followed 400 requests a second through three batches of 24 moves, each retained for 15 s. All shared three busy cores, where the slowest requests took over a second.
+
+| | changes | of those, repeats |
+| --- | --- | --- |
+| Without the rule, one run | 8,392 | 1,723 |
+| With it, two runs | 6,971; 7,140 | 85; 92 |
+
+So it is a twentieth, and not none. I did not trace the rest. An answer about twins that takes over a second is given up, and two entries of a busy key may both show its latest state. I had blamed twins that were still on their way to the replica that is asked. A test showed that race, and entries now wait two seconds for it, but the count did not fall.
+
 **The cost.** A page with entries of a moving table takes up to four more reads of the catalog, and a call for each other shard. Other tables take none. It was not timed.
 
 ## Empty polls

@@ -27,7 +27,7 @@
 | Read the disk whenever a record is missing | It would block the loop |
 | **Keep them on the disk, and refuse once while they are read again** | Chosen: `OldRecords`. It needs no agreement, no new format and no trusted clock, and an old disk is treated exactly as before |
 
-Only the last was built. With the refusal taken out, neighbours copied an erased shard back from an old disk (`a-disk-from-before-the-horizon-is-put-back`). A recall costs a scan of the records, and they then stay for a day. A replica still opens with all of them, for a minute.
+Only the last was built. With the refusal taken out, neighbours copied an erased shard back from an old disk (`a-disk-from-before-the-horizon-is-put-back`). On real nodes with logs of 40 s, a disk from three batches earlier was put back under load: its neighbours read their records again and copied nothing, and none of 77,168 requests failed or was wrong. A recall costs a scan of the records, and they then stay for a day. A replica still opens with all of them, for a minute.
 
 **Lineages** are lower bounds, so leaving parts out can only cause a comparison. But every carry checks that its keeper covers the source's whole lineage, so plain truncation made every move compare in full. A fill therefore hands on a digest in their place (`Ancestry`). Its name is the same in all sites unless one has reopened a shard, which movers look for. With that alone the logs in the nodes' vectors still went from 49,896 to 117,073 between weeks 26 and 52. So a fill also leaves out the logs that had ended before its source began (`LogEras`). A table that has lain still for years still has a long vector after its next two moves.
 
@@ -43,4 +43,4 @@ Only the last was built. With the refusal taken out, neighbours copied an erased
 
 ## A node's resident memory levels off
 
-Three real nodes with heaps and caches of 384 MiB each took 400 requests a second, and moved 48 MB in 24 tables every half minute. Their anonymous memory was 300 to 314 MiB before the moves, rose by about 70 MiB a minute to 650 after six, and then stayed at RSSEND. The mover stayed at 210 and the server at 140. That is a run of 20 minutes, which could not show a leak of under about 2 MiB a minute.
+Three real nodes with heaps and caches of 384 MiB each took 400 requests a second, and moved 48 MB in 24 tables every half minute. Their anonymous memory was 300 to 314 MiB before the moves, rose by about 70 MiB a minute to 650 after six, and then stayed at 655 to 674 for the last eleven. The mover stayed at 210 and the server at 140. That is a run of 20 minutes, which could not show a leak of under about 2 MiB a minute.
