@@ -27,23 +27,8 @@ public class WorkBudget {
      */
     private static final long MOST_NANOS_PER_REQUEST = 600_000;
 
-    /** Moves and compaction must end, however busy the node is. */
-    private static final double LEAST_SHARE = 0.05;
-
-    /** Also on a machine of one or two cores, where that share would move less than 1 MB a second. */
-    private static final double LEAST_CORES = 0.15;
-
     /** Work that is only {@linkplain #charge charged} must not shut out a handover. */
     private static final double LEAST_PART_LEFT = 0.25;
-
-    /**
-     * Where requests take this much of the machine, background work gets half of what they leave. Beyond it, twice the
-     * requests get about half the work beside them, so that every node adds about as much to the site's slowest requests.
-     */
-    private static final double FEW_REQUESTS = 0.12;
-
-    /** The same for a node that was sized for only a part of its machine. Its neighbours' work uses the same disk and caches. */
-    private static final double FEW_REQUESTS_IF_SHARED = 0.011;
 
     /** Fewer rows than these in a sample mean that there are hardly any clients, and too few to steer by. */
     private static final int LEAST_REQUESTS = 25;
@@ -63,7 +48,7 @@ public class WorkBudget {
     private final LongAdder requestCount = new LongAdder();
 
     private BackgroundPolicy policy = BackgroundPolicy.DEFAULT;
-    private CpuTicks ticks = CpuTicks.now();
+    private volatile CpuTicks ticks = CpuTicks.now();
     private long sampledAt = System.nanoTime();
     private volatile long fillsUntil = sampledAt;
     private long stepsUntil = sampledAt;
@@ -105,6 +90,11 @@ public class WorkBudget {
 
     public ClientSyncs clientSyncs() {
         return clientSyncs;
+    }
+
+    /** Whether the node was sized for only some of its machine's cores. */
+    public boolean sharesMachine() {
+        return ownCores.getAsInt() < ticks.cores();
     }
 
     public boolean hasClients() {
@@ -218,15 +208,10 @@ public class WorkBudget {
     }
 
     private double share() {
-        double taken = Math.max(0, requests);
-        boolean isAlone = ownCores.getAsInt() >= ticks.cores();
-        double few = isAlone ? FEW_REQUESTS : FEW_REQUESTS_IF_SHARED;
-        double part = hasClients ? advice.part() : 1;
         return policy.sharePercent() > 0
                 ? policy.sharePercent() / 100.0
-                : Math.max(
-                        Math.max(LEAST_SHARE, LEAST_CORES / ownCores.getAsInt()),
-                        (1 - taken) * Math.min(1, part * few / (few + taken)));
+                : BudgetRule.share(
+                        ownCores.getAsInt(), sharesMachine(), Math.max(0, requests), hasClients ? advice.part() : 1);
     }
 
     private static int percent(double share) {

@@ -2,7 +2,6 @@ package dev.decant.storage.work;
 
 import dev.decant.budget.Pools;
 import dev.decant.os.IdleClass;
-import dev.decant.os.ProcessThreads;
 import dev.decant.protocol.support.Bugs;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +26,7 @@ final class IdleTurns {
     private final boolean isAllowed = IdleClass.canBeLeft();
     private final Starvation starvation = new Starvation();
     private final List<LentThreads> lent = new CopyOnWriteArrayList<>();
-    private final ProcessThreads threads = new ProcessThreads();
+    private final LentThreads.Kernel kernel = LentThreads.linux();
 
     /** When each turn that is under way began, by its thread. */
     private final Map<Integer, Long> turns = new ConcurrentHashMap<>();
@@ -76,7 +75,7 @@ final class IdleTurns {
     }
 
     private void watch() {
-        lent.forEach(it -> it.look(threads, System.nanoTime()));
+        lent.forEach(it -> it.look(kernel, System.nanoTime()));
         if (mayHaveStrays.getAndSet(lent.stream().anyMatch(LentThreads::hasAny)) || !turns.isEmpty()) {
             for (int thread : IdleClass.members()) {
                 Long began = turns.get(thread);

@@ -15,6 +15,15 @@ import java.util.function.BooleanSupplier;
  * <p>Only the watch's thread uses this.
  */
 public final class LentThreads {
+    /** What the kernel knows of threads, and does with them. */
+    interface Kernel {
+        List<Integer> named(List<String> beginnings);
+
+        ProcessThreads.Times timesOf(int thread);
+
+        void setIdle(int thread, boolean isIdle);
+    }
+
     private final List<String> names;
     private final BooleanSupplier mayWait;
     private final Starvation starvation = new Starvation();
@@ -29,6 +38,30 @@ public final class LentThreads {
         this.mayWait = mayWait;
     }
 
+    static Kernel linux() {
+        ProcessThreads threads = new ProcessThreads();
+        return new Kernel() {
+            @Override
+            public List<Integer> named(List<String> beginnings) {
+                return threads.named(beginnings);
+            }
+
+            @Override
+            public ProcessThreads.Times timesOf(int thread) {
+                return ProcessThreads.timesOf(thread);
+            }
+
+            @Override
+            public void setIdle(int thread, boolean isIdle) {
+                if (isIdle) {
+                    IdleClass.putIn(thread);
+                } else {
+                    IdleClass.takeOut(thread);
+                }
+            }
+        };
+    }
+
     boolean hasAny() {
         return !lent.isEmpty();
     }
@@ -38,25 +71,25 @@ public final class LentThreads {
     }
 
     /** Ends each thread's turn in the class, and begins another if that is wanted. */
-    void look(ProcessThreads threads, long now) {
+    void look(Kernel kernel, long now) {
         long used = 0;
         long waited = 0;
         for (Map.Entry<Integer, ProcessThreads.Times> turn : lent.entrySet()) {
             // Only then does the kernel count the wait of a thread that has got no core at all.
-            IdleClass.takeOut(turn.getKey());
-            ProcessThreads.Times since = ProcessThreads.timesOf(turn.getKey()).since(turn.getValue());
+            kernel.setIdle(turn.getKey(), false);
+            ProcessThreads.Times since = kernel.timesOf(turn.getKey()).since(turn.getValue());
             used += since.cpuNanos();
             waited += since.waitedNanos();
         }
         starvation.observe(now - waited - used, now, used);
         lent = new HashMap<>();
         if (mayWait.getAsBoolean() && !starvation.lasts(now)) {
-            for (int thread : threads.named(names)) {
-                ProcessThreads.Times before = ProcessThreads.timesOf(thread);
+            for (int thread : kernel.named(names)) {
+                ProcessThreads.Times before = kernel.timesOf(thread);
                 // Where the kernel keeps no such count, nobody would notice that the thread starves.
                 if (before.cpuNanos() > 0) {
                     lent.put(thread, before);
-                    IdleClass.putIn(thread);
+                    kernel.setIdle(thread, true);
                 }
             }
         }

@@ -103,6 +103,11 @@ public final class PacedWorkers implements Workers {
     }
 
     @Override
+    public boolean sharesMachine() {
+        return budget.sharesMachine();
+    }
+
+    @Override
     public NodeLoad follow(BackgroundPolicy policy) {
         return budget.follow(policy, node);
     }

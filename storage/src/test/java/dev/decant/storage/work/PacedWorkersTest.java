@@ -185,58 +185,6 @@ class PacedWorkersTest {
         assertThat(thread).succeedsWithin(Duration.ofMinutes(2));
     }
 
-    /** A thread of that class gets three thousandths of a core that another wants. */
-    @Test
-    void aLibrarysThreadThatGetsNoCoreLeavesTheIdleClassThoughItMayWait() throws IOException {
-        assumeIdleClass();
-        workers.lend(new LentThreads(List.of("starves"), () -> true));
-        String core = Files.readAllLines(Path.of("/proc/self/status")).stream()
-                .filter(it -> it.startsWith("Cpus_allowed_list:"))
-                .map(it -> it.replaceAll("\\D*(\\d+).*", "$1"))
-                .findAny()
-                .orElseThrow();
-        AtomicBoolean isOver = new AtomicBoolean();
-        CompletableFuture<Void> clients = CompletableFuture.runAsync(
-                () -> {
-                    pinTo(core);
-                    while (!isOver.get()) {
-                        Thread.onSpinWait();
-                    }
-                },
-                Pools.of("fills-a-core", 1, 1));
-
-        CompletableFuture<Void> thread = CompletableFuture.runAsync(
-                () -> {
-                    pinTo(core);
-                    while (!schedulingPolicy().equals("5")) {
-                        Thread.onSpinWait();
-                    }
-                    // Each look of the watch takes it out for a moment too.
-                    for (long since = System.nanoTime(); System.nanoTime() - since < 1_000_000_000; ) {
-                        since = schedulingPolicy().equals("5") ? System.nanoTime() : since;
-                    }
-                },
-                Pools.of("starves", 1, 1));
-
-        try {
-            assertThat(thread).succeedsWithin(Duration.ofMinutes(2));
-        } finally {
-            isOver.set(true);
-            clients.join();
-        }
-    }
-
-    private static void pinTo(String core) {
-        try {
-            new ProcessBuilder("taskset", "-cp", core, String.valueOf(IdleClass.ownId()))
-                    .start()
-                    .onExit()
-                    .join();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
     @Test
     void holdsThatFollowEachOtherDoNotKeepANodeFillingForGood() throws InterruptedException {
         workers.paced(WorkPriority.MOVE, () -> "piece").join();

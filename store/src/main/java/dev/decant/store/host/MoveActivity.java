@@ -4,19 +4,24 @@ import dev.decant.store.call.Call;
 import dev.decant.store.port.Network;
 import dev.decant.store.transfer.TransferCalls;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
  * Whether this node has lately been asked to build, take, check or carry rows for a move. Such work stops its loop or its disks for
  * some milliseconds now and then. So its answers say so, and servers then let no read depend on it.
+ *
+ * <p>Not if it shares its machine. A third read then takes the same cores as the other two, and made clients slower. Journal 4422.
  */
 final class MoveActivity {
     private static final long LASTS_NANOS = Duration.ofMillis(500).toNanos();
 
     private final LongSupplier nanos;
+    private final BooleanSupplier sharesMachine;
     private long busyUntil;
 
-    MoveActivity(LongSupplier nanos) {
+    MoveActivity(LongSupplier nanos, BooleanSupplier sharesMachine) {
+        this.sharesMachine = sharesMachine;
         this.nanos = nanos;
         this.busyUntil = nanos.getAsLong();
     }
@@ -31,6 +36,6 @@ final class MoveActivity {
     }
 
     boolean isBusy() {
-        return busyUntil - nanos.getAsLong() > 0;
+        return busyUntil - nanos.getAsLong() > 0 && !sharesMachine.getAsBoolean();
     }
 }

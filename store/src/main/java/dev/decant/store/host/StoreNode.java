@@ -111,7 +111,7 @@ public final class StoreNode implements Network.Service {
                 store.charters(),
                 access.lease(),
                 clock,
-                new MoveActivity(ports.loop()::nanos),
+                new MoveActivity(ports.loop()::nanos, ports.workers()::sharesMachine),
                 own,
                 this::find,
                 ports.events(),

@@ -32,6 +32,11 @@ public interface Workers {
     /** So many of the rows that its disks count are a move's. They would else pass for clients' requests, and shrink the budget. */
     default void discount(int rows) {}
 
+    /** Whether the node was sized for only some of its machine's cores. */
+    default boolean sharesMachine() {
+        return false;
+    }
+
     /** How many the budget allows now. May be infinite. */
     default double cores() {
         return Double.POSITIVE_INFINITY;
