@@ -3,9 +3,11 @@ package dev.decant.store.replica;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
+import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.ShardState;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.replica.PendingRows.Place;
 import java.util.ArrayDeque;
@@ -161,7 +163,11 @@ final class LogTail {
 
         @Override
         public ShardRecord shard(Shard shard) {
-            return state.shard(shard);
+            // Every shard with an entry has a record, so one that is not in memory is purged. A timer must not be
+            // refused.
+            return state.records().hasInMemory(shard)
+                    ? state.shard(shard)
+                    : new ShardRecord(shard, ShardState.PURGED, "", Lineage.NONE, LogVector.EMPTY);
         }
 
         @Override

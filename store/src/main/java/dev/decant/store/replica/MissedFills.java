@@ -1,6 +1,7 @@
 package dev.decant.store.replica;
 
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.store.call.Answer;
@@ -80,7 +81,12 @@ final class MissedFills {
     }
 
     private boolean lacksWhatItMissed() {
-        return missed.values().stream().anyMatch(this::lacks);
+        try {
+            return missed.values().stream().anyMatch(this::lacks);
+        } catch (Unavailable whileRecalling) {
+            // Streams and the node's readiness ask this, and cannot take a refusal. See OldRecords.
+            return true;
+        }
     }
 
     /** For a replica that votes without a join, and so has yet to hear what it has missed. */

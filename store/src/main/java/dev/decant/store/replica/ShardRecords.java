@@ -84,6 +84,10 @@ final class ShardRecords {
         return known == null ? ShardRecord.unknown(shard) : known;
     }
 
+    boolean hasInMemory(Shard shard) {
+        return buckets.get(bucketOf(shard)).containsKey(shard);
+    }
+
     /** For a caller to whom a shard that was purged long ago is the same as an unknown one. */
     ShardRecord inMemory(Shard shard) {
         ShardRecord known = buckets.get(bucketOf(shard)).get(shard);
