@@ -29,6 +29,8 @@
 
 Only the last was built. With the refusal taken out, neighbours copied an erased shard back from an old disk (`a-disk-from-before-the-horizon-is-put-back`). On real nodes with logs of 40 s, a disk from three batches earlier was put back under load: its neighbours read their records again and copied nothing, and none of 77,168 requests failed or was wrong. A recall costs a scan of the records, and they then stay for a day. A replica still opens with all of them, for a minute.
 
+The refusal must never reach a timer. An outside storm with logs of 20 s found one that did. Two such paths are closed: a replica's check for missed fills, and a stream's read of the log's tail. `a-missed-fill-is-from-before-the-horizon` showed the first only when recalled records stayed for 4 s in place of five minutes, and no test shows the second. With that stay, one of 26 seeds never ended an erasure, as each try met a new refusal.
+
 **Lineages** are lower bounds, so leaving parts out can only cause a comparison. But every carry checks that its keeper covers the source's whole lineage, so plain truncation made every move compare in full. A fill therefore hands on a digest in their place (`Ancestry`). Its name is the same in all sites unless one has reopened a shard, which movers look for. With that alone the logs in the nodes' vectors still went from 49,896 to 117,073 between weeks 26 and 52. So a fill also leaves out the logs that had ended before its source began (`LogEras`). A table that has lain still for years still has a long vector after its next two moves.
 
 **Batches** stay, as the same plan must never run twice. Movers, policies and lists go by an index (`BatchIndex`).
