@@ -65,7 +65,7 @@ public interface Limits extends ProtocolLimits {
         return 16;
     }
 
-    /** While clients are busy, a small site begins a move of a small table this often. */
+    /** While clients are busy, a small site begins a move of a small table at most this often, whatever its budgets. */
     default Duration betweenMoves() {
         return Duration.ofMillis(17);
     }
