@@ -35,7 +35,7 @@ A second loop was not built. At ten moves a second, the catalog made 5 of the 27
 
 ## Long waits set the rate on 500 machines
 
-There small moves began at 12 a second, beside idle nodes ([4560](4560-a-thousand-machines-again.md)). The batch's own count of waiting moves fell in leaps, half a minute apart. The simulator gives that rate if a driver's round takes 10 s, as two timeouts at a silent node would make it. The driver looked at small moves only every third round, and took a queue that had run dry for full. That this was the cause there is likely, and not proved.
+There small moves began at 12 a second, beside idle nodes ([4560](4560-five-hundred-machines-again.md)). The batch's own count of waiting moves fell in leaps, half a minute apart. The simulator gives that rate if a driver's round takes 10 s, as two timeouts at a silent node would make it. The driver looked at small moves only every third round, and took a queue that had run dry for full. That this was the cause there is likely, and not proved.
 
 | in the simulator | before | after | what changed |
 | --- | --- | --- | --- |

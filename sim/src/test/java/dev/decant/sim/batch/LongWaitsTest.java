@@ -22,7 +22,7 @@ class LongWaitsTest {
                 return ofSeconds(10);
             }
         });
-        assertThat(timeOfBatch(fleet, 1000)).isLessThan(ofSeconds(60));
+        assertThat(timeOfBatch(fleet, 1000)).isLessThan(ofMinutes(1));
     }
 
     @Test
@@ -34,7 +34,7 @@ class LongWaitsTest {
             }
         });
         pauseAgainAndAgain(fleet, fleet.deployment.serversOf(WEST).get(0).machine());
-        assertThat(timeOfBatch(fleet, 150)).isLessThan(ofSeconds(120));
+        assertThat(timeOfBatch(fleet, 150)).isLessThan(ofMinutes(2));
     }
 
     private static void pauseAgainAndAgain(Fleet fleet, Machine server) {
