@@ -6,13 +6,13 @@
 
 ## Figures
 
-`lab bench small`: one site, three nodes, tables of 100 rows, counted in turns. Each line is one run, and no request failed in those that ended. **They are too few and too noisy to show that the limit of 1.25 holds.**
+`lab bench small`: one site, three nodes, tables of 100 rows, counted in turns. Each line is one run, and no request failed in those that ended. **Only one of them is within the limit of 1.25, so it counts as missed.**
 
 | | moves a second | p99 of reads | of writes |
 | --- | --- | --- | --- |
 | Before; four shared cores, 2,000 requests a second | 25 | 3.3 | 3.0 |
 | Steered; the same cores, 1,500 requests | 4.2 | 1.14 (0.67 to 1.51) | 1.06 (0.68 to 1.53) |
-LASTRUN
+| The same on the last build, with the machine so crowded that the held p99 was 27 ms and the quiet one over 90 | 4.3 | **2.8** (1.9 to 3.5) | **2.5** (1.8 to 3.2) |
 | *Four clusters at once on one quiet machine and disk, 3,000 requests:* | | | |
 | A fixed rate | 9.7 | 1.37 (1.24 to 1.53) | 1.40 |
 | The same, with the catalog on its own ring | 9.7 | 1.97 | 2.05 |
