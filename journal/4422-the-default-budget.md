@@ -19,7 +19,7 @@ So the limit lies at about half a core, and the formula began at over one.
 | A node with a machine of its own keeps a fifth of its idle cores, up to 0.6 | On the rig, one of four sites was steered down to 5 to 8% in each batch, and set its time: 63 MB/s, against 153 at a fixed 50%, which broke the limits. Not run there since |
 | Nodes that share a machine have no read ask a third replica | Below |
 
-A fixed share in place of the steering was not taken. The limit lay at 6% of the machine on 32 cores, 13% on six, and between 25 and 50% on the rig.
+A fixed share in place of the steering was not taken. The limit lay at 5% of the machine on 32 cores, 13% on six, and between 25 and 50% on the rig.
 
 **Does asking three replicas earn its cost?** Reads / writes over held, in turns. The slots without it mostly stored more bytes too.
 
@@ -45,12 +45,12 @@ The evidence is mixed, and the last line is one run. It is now done only where e
 | `lab bench move --uneven 200`, four cores that other programs filled at the greatest niceness | 5.2 | **2.58 / 2.67 / 8.97** | 19 to 66 |
 | `lab bench split --megabytes 400 --beside 600`, six cores | 13 | 1.19 / 1.09 / 1.26, from too few requests | |
 
-The first four lines are from the throwaway build of 4421, under frequent holds. The uneven benchmark had never ended because filling its patched table takes a round for each row, over a minute for 40,000. It ended here after 15 minutes, with no violation.
+The first four lines are from the throwaway build of 4421, under frequent holds. The uneven benchmark needed no change, only patience: it ended after 15 minutes, with no violation. Filling its patched table takes a round for each row, over a minute for 40,000.
 
 ## What still binds
 
 - **The speed is a fifth of the target.** Clients' p99 grows by about 0.4 for each core that a node spends, and a core moves about 100 MB/s. Only a cheaper row raises that.
-- **Four sites on one disk miss the limit at their floor** of 0.25 cores a node. Their slow writes meet ingests four times as often as chance would have it. A lower floor was not tried.
+- **Four sites on one disk miss the limit at their floor** of 0.25 cores a node. Their slow writes meet ingests two to four times as often as chance would have it. A lower floor was not tried.
 - **A first batch** meets cold code ([4421](4421-the-idle-class-does-not-give-way-at-once.md)).
 - **The urgent split took 1.52 times as long beside a batch,** 39.7 s against 26.1, where the target is 1.25. That is one run, and the cause was not looked for.
 - The formula still counts the loops' and the network's work for moves as requests. On the rig that halves it.
