@@ -32,6 +32,10 @@ final class Scrubber {
     private final Database database;
     private long dueNanos = System.nanoTime() + SHORTEST_ROUND.toNanos();
     private @Nullable String last;
+
+    /** The newest file when this round began. A round that went on to later ones would never end while moves bring files. */
+    private String endOfRound = "";
+
     private volatile boolean isShortHanded;
     private long nodeBytes;
     private long busyUntilNanos = System.nanoTime();
@@ -92,12 +96,7 @@ final class Scrubber {
         if (files.isEmpty()) {
             return;
         }
-        // It begins anywhere, so that a node which often restarts does not always check the same files.
-        String before = last == null ? files.get(new Random().nextInt(files.size())) : last;
-        String file = files.stream()
-                .filter(it -> it.compareTo(before) > 0)
-                .findFirst()
-                .orElse(files.get(0));
+        String file = next(files);
         last = file;
         database.run(rocks -> {
             try (SstFileReader reader = new SstFileReader(database.readingOptions())) {
@@ -111,6 +110,18 @@ final class Scrubber {
                 }
             }
         });
+    }
+
+    private String next(List<String> files) {
+        String before = last;
+        for (String file : files) {
+            if (before != null && file.compareTo(before) > 0 && file.compareTo(endOfRound) <= 0) {
+                return file;
+            }
+        }
+        endOfRound = files.get(files.size() - 1);
+        // It begins anywhere, so that a node which often restarts does not always check the same files.
+        return files.get(before == null ? new Random().nextInt(files.size()) : 0);
     }
 
     /**

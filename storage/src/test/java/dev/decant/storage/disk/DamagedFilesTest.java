@@ -509,6 +509,25 @@ class DamagedFilesTest {
     }
 
     @Test
+    void aRoundEndsThoughNewFilesComeFasterThanTheyAreChecked() throws IOException {
+        ingest("m");
+        Path old = last(ROWS);
+        checkAmidNewFiles("n", 4);
+        flip(old, Files.size(old) / 2);
+        assertThatThrownBy(() -> checkAmidNewFiles("p", 30)).isInstanceOf(DiskFailure.class);
+        assertFailed(DiskFailure.Kind.DAMAGED);
+    }
+
+    private void checkAmidNewFiles(String prefix, int checks) {
+        for (int i = 0; i < checks; i++) {
+            for (String each : List.of("a", "b")) {
+                await(disk.ingest(List.of(disk.stage(Rows.entries(prefix + (100 + i) + each, 300)))));
+            }
+            disk.scrubber().checkNext();
+        }
+    }
+
+    @Test
     void aRoundIsShortForASmallReplicaAndTwoWeeksForALargeOne() {
         assertThat(Scrubber.round(100 << 20, 5L << 40)).hasSeconds(30);
         assertThat(Scrubber.round(1L << 30, 5L << 40)).hasMinutes(32);
