@@ -15,3 +15,5 @@
 **A row whose key was altered** is replaced by no mending, and digests used to skip damaged rows. A move's verification now refuses a copy with a damaged row that the source lacks, so such a move stalls until it is cancelled. So does one whose repeated piece meets an altered document.
 
 `VerifiedFillsTest` has all three databases hide a row, alter a document, or alter a key, and then reads each disk. A wrong guess: a slow receiver that also read back showed no headway for so long that it was taken for stuck. A piece now counts at its ingest.
+
+**A bug that this brought.** A builder ends a file amid its scan wherever the receivers already have a row. It then read the file with the scan's own buffers, and so garbled the row at hand. Sums, checksums and digests refused or mended such rows, but a move could stall. The simulator has no such buffers, and an outside test found it within an hour. `RocksImagesTest` now finishes a file amid a scan.
