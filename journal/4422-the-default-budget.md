@@ -42,6 +42,8 @@ The evidence is mixed, and the last line is one run. It is now done only where e
 | Its first batch, after 18 s of traffic, with a third read | 47 to 57 | **1.49 / 1.46 / 1.59** (it was 4.7, after 12 s) | |
 | Four sites there, likewise | 14 to 20 | **1.35 / 1.50 / 1.55** | 18 to 20 |
 | Their first batch | 21 to 24 | **1.89 / 6.97 / 7.61** | |
+| The cell of one-core machines, 1,500 requests a second, one site's clients: a first batch of 100 moves | 7.6 | **2.88 / 2.91 / 1.93** | not waited for |
+| Its second batch | 4.9 | **4.08 / 3.94 / 5.09** | not waited for |
 | `lab bench move --uneven 200`, four cores that other programs filled at the greatest niceness | 5.2 | **2.58 / 2.67 / 8.97** | 19 to 66 |
 | `lab bench split --megabytes 400 --beside 600`, six cores | 13 | 1.19 / 1.09 / 1.26, from too few requests | |
 
@@ -51,6 +53,7 @@ The first four lines are from the throwaway build of 4421, under frequent holds.
 
 - **The speed is a fifth of the target.** Clients' p99 grows by about 0.4 for each core that a node spends, and a core moves about 100 MB/s. Only a cheaper row raises that.
 - **Four sites on one disk miss the limit at their floor** of 0.25 cores a node. Their slow writes meet ingests two to four times as often as chance would have it. A lower floor was not tried.
+- **Real machines of one core are no better than before,** when other such machines gave 2.8 / 3.3 at 7.7 MB/s. Three pinned cores had given 1.18 / 1.24, so they were a poor model: they have a free network, one site, and four moves where the cell has 100. The cause was not traced. Work is near its floor there, so suspect what no budget covers: steps, the network, and compactions that are far behind.
 - **A first batch** meets cold code ([4421](4421-the-idle-class-does-not-give-way-at-once.md)).
 - **The urgent split took 1.52 times as long beside a batch,** 39.7 s against 26.1, where the target is 1.25. That is one run, and the cause was not looked for.
 - The formula still counts the loops' and the network's work for moves as requests. On the rig that halves it.
