@@ -31,3 +31,12 @@ Only the last was built, and the others are argued.
 - An import takes the eras of the row that it finds. One that crosses the key's first round after a loss can be void.
 
 **Tests.** Six stories whose names begin with `a-void-row` or `a-void-patch` break a promise without the rule. The checkers excuse old ballots, so `a-void-row-outlives-ballots-that-went-back-unnoticed` pins its answer.
+
+## Taken out again
+
+**The eras are not in the product.** They were built in "Let what a site does after a loss of ballots outrank its earlier rounds in the merge of rows" and "Begin a new era after any join in doubt of the ballots", and no release has stored one. A review found that they drop acknowledged writes which had survived before:
+
+- A retired home's patch had reached one replica of another site, which was silent while the [new home](4501-a-home-passes-over-a-retained-copy.md) decided that key. The patch was void when the replica came back. No disk was lost, and the checkers saw nothing. `a-retired-homes-patch-outlives-its-silent-replica` now pins that it stays.
+- An acknowledged restore of a document was void if it crossed the key's first round after any earlier loss of power. That was shown on the merge alone.
+
+The rule cannot tell a failed round's row from an acknowledged one that its site has not seen. So it traded rare lost writes for other rare ones, left the issue in the README all the same, and cost the merge its associativity, on which every repair and carry rests. When in doubt we keep the data. All five routes are known issues again, each with a test in `AssumptionsTest` that is expected to fail. The second option of the table is the one that would end them.

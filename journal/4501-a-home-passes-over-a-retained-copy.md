@@ -14,3 +14,5 @@ A story showed each of the first two faults. No move or request pays anything. A
 A home passes over a copy only if that lacks a quorum, and says so in a fact of format level 6. For an ended era also drops a patch of the old home that comes late from a silent replica, if the key has been decided since. It still waits if the old home had not switched, or its last writes before the switch never reached the primary.
 
 **Tests.** `a-home-is-succeeded-beside-a-retained-copy-that-is-down` and `a-home-is-not-succeeded-without-the-only-copy-of-its-last-write`. The checkers excuse what a retired site had not been seen to replicate, so these stories pin the answers. Each got the wrong one without its rule.
+
+**Taken out again,** with the [eras](4500-a-later-era-outranks.md#taken-out-again) on which it rested. It was the commit "Succeed a retired home beside a retained copy that is down". The late patch that an ended era drops was an acknowledged one that had reached a remaining site, which the guarantees promise to keep. A succession waits for every copy again.

@@ -2,6 +2,7 @@ package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.sim.campaign.SafeguardRemover;
 import dev.decant.sim.story.Story;
@@ -104,39 +105,102 @@ class AssumptionsTest {
                 .doesNotContain(Story.BROKEN);
     }
 
-    /** A failed conditional put is left on west-hot1 alone, which is replaced. East loses its ballots, and a patch wins there in a cut. */
     @Test
-    void aVoidRowIsNotShownByASiteThatHasYetToHearOfItsRival() {
-        String told = tell(BEFORE.replace("deploy east", "deploy east,west") + """
-                doc put k as first at east-s1
-                wait 1s
-                wire east-hot*,west-hot2,west-hot3 * pull,catch-up,fetch refused
-                wire west-hot1 east-hot2,east-hot3 pull refused
-                wire east-s1 east-hot2,east-hot3 write refused
-                doc put k if first at east-s1
-                wait 20s
-                node west-hot1 kill
+    void aRowWhoseBallotWasLostSparesItsRivalThoughAMoveHasLeftItsOnlyReplicaBehind() {
+        expectRivalToStay(
+                "no move waits for a dead node, whose rows are carried over when it returns",
+                """
+                node east-hot1 kill
+                unwire
+                move cold/1 as away
+                await away promoted
+                wait 30s
+                """,
+                "node east-hot1 recover");
+    }
+
+    @Test
+    void aRowWhoseBallotWasLostSparesItsRivalThoughItsOnlyReplicaWasReplaced() {
+        expectRivalToStay("a replaced node hands over what only it has", """
+                node east-hot1 kill
+                unwire
+                node east-hot1 replace
+                wait 1m
+                """, "node east-hot1 recover");
+    }
+
+    @Test
+    void aRowWhoseBallotWasLostSparesItsRivalThoughAReadsRepairIsOnItsWay() {
+        expectRivalToStay("a repair does not name the ballot of its row", """
+                wire east-s2 east-hot3 read refused
+                wire east-s2 east-hot* write parked
+                doc get k at east-s2
                 node east-hot1 kill,empty
                 unwire
                 node east-hot1 recover
-                node west-hot1 replace
+                await nodes
+                """, "release");
+    }
+
+    @Test
+    void aRowWhoseBallotWasLostSparesItsRivalThoughAnOldDiskBringsItBack() {
+        expectRivalToStay("a disk that is put back passes on all that it has", """
+                node east-hot1 copy
+                node east-hot1 kill,empty
+                unwire
+                node east-hot1 recover
+                await nodes
+                """, "node east-hot1 put-back,recover");
+    }
+
+    @Test
+    void aRowWhoseBallotWentBackUnnoticedSparesItsRival() {
+        String told = tell(BEFORE.replace("deploy east", "deploy east,west") + """
+                doc put k as first at east-s1
+                wait 1s
+                copy-disks catalog in east
+                wire * east-hot1 pull,catch-up,fetch refused
+                wire east-s1 east-hot2,east-hot3 write refused
+                doc put k if first at east-s1
+                node east-hot1 kill
+                unwire
+                node east-catalog* power-off
+                put-back
                 wait 1m
-                node east-catalog* kill,empty,recover
-                wait 2m
-                cut west
                 doc patch k if first at east-s2
-                node west-hot1 recover
+                node east-hot1 recover
                 wait 1m
-                doc get k at west-s1
-                heal
-                wait 1m
-                doc get k at west-s2
+                doc get k at east-s2
                 """);
 
-        assertThat(told).contains("doc patch k if first at east-s2\n  ok", "at west-s2\n  {\"id\":0,\"last\":");
+        assertThat(told).contains("doc patch k if first at east-s2\n  ok");
         assumeFalse(
-                told.contains("at west-s1\n  {\"id\":1}"),
-                "expected to fail: only the rival's row shows that it is void");
+                told.endsWith("doc get k at east-s2\n  {\"id\":1}\n"),
+                "expected to fail: two old disks pass for a loss of power, so no round waits for the silent replica");
+        assertThat(told).contains("doc get k at east-s2\n  {\"id\":0,\"last\":");
+    }
+
+    /** A conditional put fails with its row on east-hot1 alone, and that row is hidden. The ballots are lost, a patch wins, and the row returns. */
+    private static void expectRivalToStay(String cause, String hiding, String returning) {
+        String told = tell(BEFORE.replace("deploy east", "deploy east,west") + """
+                doc put k as first at east-s1
+                wait 1s
+                wire * east-hot1 pull,catch-up,fetch refused
+                wire east-s1 east-hot2,east-hot3 write refused
+                doc put k if first at east-s1
+                """ + hiding + """
+                node east-catalog* kill,empty,recover
+                wait 2m
+                doc patch k if first at east-s2
+                """ + returning + """
+
+                wait 1m
+                doc get k at east-s2
+                """);
+
+        assertThat(told).contains("doc patch k if first at east-s2\n  ok");
+        assumeFalse(told.endsWith("doc get k at east-s2\n  {\"id\":1}\n"), "expected to fail: " + cause);
+        assertThat(told).contains("doc get k at east-s2\n  {\"id\":0,\"last\":");
     }
 
     /** Its clocks have stood still since its snapshot, but its wall clock was ahead by just as much. Both neighbours answer. */
@@ -260,6 +324,32 @@ class AssumptionsTest {
         assumeFalse(
                 told.contains("get k\n  failed"),
                 "expected to fail: a loss of the catalog could take either answer back");
+    }
+
+    /** The successor cannot tell that the retained copy has nothing that the primary lacks, so it waits for that copy's nodes. */
+    @Test
+    void aHomeIsSucceededBesideARetainedCopyThatIsDown() {
+        String told = tell("""
+                deploy east,west
+                create hot/1
+                await table
+                move cold/1 as away retain 24h
+                await away promoted
+                wait 1m
+                node west-hot* kill
+                cut east
+                retire east at west-s1
+                wait 2m
+                doc put k if absent at west-s1
+                node west-hot* recover
+                await new-home west
+                doc put j if absent at west-s1
+                """);
+
+        assertThat(told).doesNotContain(Story.BROKEN).endsWith("doc put j if absent at west-s1\n  ok\n");
+        assumeTrue(
+                told.contains("doc put k if absent at west-s1\n  ok"),
+                "expected to fail: a succession waits for a quorum of every copy that is not purged");
     }
 
     private static String tell(String story) {

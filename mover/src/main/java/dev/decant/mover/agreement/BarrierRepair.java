@@ -51,7 +51,6 @@ public final class BarrierRepair {
     private final Set<String> repaired = new HashSet<>();
     private List<String> sites = List.of();
     private State state = State.RUNNING;
-    private boolean asksOldCopies = true;
     private long advancedAt;
     private long advances;
 
@@ -62,12 +61,6 @@ public final class BarrierRepair {
         this.copies = copies;
         this.barriers = barriers;
         this.advancedAt = ports.loop().nanos();
-    }
-
-    /** For a caller that knows that the copies which are no longer live have nothing that it needs. */
-    public BarrierRepair withoutOldCopies() {
-        asksOldCopies = false;
-        return this;
     }
 
     /** @param tables absent for all */
@@ -134,7 +127,7 @@ public final class BarrierRepair {
     private CompletableFuture<?> repair(String table, TableIncarnation incarnation) {
         boolean hasLostSite = !settings.siteRegistry().facts().leaving().isEmpty();
         List<Storage> storages = Stream.concat(
-                        hasLostSite && asksOldCopies ? incarnation.everLive(sites).stream() : Stream.empty(),
+                        hasLostSite ? incarnation.everLive(sites).stream() : Stream.empty(),
                         sites.stream().flatMap(site -> Copies.live(incarnation, site).stream()))
                 .distinct()
                 .toList();
@@ -144,9 +137,7 @@ public final class BarrierRepair {
                         sites,
                         site -> requireServed(incarnation, site)
                                 .thenCompose(served -> hasLostSite
-                                        ? (asksOldCopies
-                                                        ? copies.carryFromOldCopies(table, incarnation, site)
-                                                        : Async.done())
+                                        ? copies.carryFromOldCopies(table, incarnation, site)
                                                 .thenCompose(carried -> copies.carryBetweenLiveCopies(
                                                         table, incarnation, site, settings.retiredSites()))
                                         : Async.done())));

@@ -3,7 +3,6 @@ package dev.decant.mover.homes;
 import dev.decant.mover.agreement.BarrierRepair;
 import dev.decant.mover.agreement.RepairRequests;
 import dev.decant.mover.config.Settings;
-import dev.decant.mover.groups.RetainedCopies;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Fact;
@@ -12,7 +11,6 @@ import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableHome;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
-import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
@@ -25,7 +23,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * This site's part in bringing one table to its latest home. Any mover may repeat any step, at any later time.
@@ -45,11 +42,10 @@ final class HomeChange {
             GuestHome guest,
             Rounds rounds,
             Function<String, CompletableFuture<Void>> handshake,
-            Supplier<BarrierRepair> repairs,
-            RetainedCopies retained) {}
+            Supplier<BarrierRepair> repairs) {}
 
     /** What a repair is to end with. One that began before any of this was true may have missed a write. */
-    private record Goal(Fact.OfHome opened, List<String> sites, boolean passesOver) {}
+    private record Goal(Fact.OfHome opened, List<String> sites) {}
 
     private final Setting setting;
     private final Settings settings;
@@ -139,7 +135,7 @@ final class HomeChange {
             return Async.done();
         }
         return awaited.isEmpty() || !Safeguard.HOME_AWAITS_EVERY_SITE.holds()
-                ? open(claim, incarnation, home)
+                ? open(claim, incarnation.number())
                 : catalog.settle(table);
     }
 
@@ -167,38 +163,15 @@ final class HomeChange {
     }
 
     /** A repair leaves every site with all that any has, also of a retired site's last writes, and through any move. */
-    private CompletableFuture<Void> open(HomeClaim claim, TableIncarnation incarnation, TableHome home) {
-        List<String> retired = settings.retiredSites();
-        List<String> sites = settings.sites();
-        List<String> owed =
-                home.owedAmong(Stream.concat(sites.stream(), retired.stream()).toList());
-        Fact.OfHome opened = new Fact.OfHome(incarnation.number(), claim, Fact.OfHome.Stage.OPENED, retired);
-        Fact.OfHome passed = new Fact.OfHome(
-                incarnation.number(),
-                claim,
-                Fact.OfHome.Stage.PASSED_OVER,
-                owed.stream().filter(retired::contains).toList());
-        return mayPassOver(incarnation, owed, passed)
-                .thenCompose(passes -> tryToRepair(new Goal(opened, sites, passes))
-                        .thenCompose(isDone -> isDone && sites.equals(settings.sites())
-                                // No server may decide before it knows whom to outrank.
-                                ? (passes ? catalog.record(table, List.of(passed)) : Async.done())
-                                        .thenCompose(known -> catalog.record(table, List.of(opened)))
-                                        .thenRun(() ->
-                                                setting.ports.events().record(Event.HOME_OPENED, table, claim.site()))
-                                : Async.done()));
-    }
-
-    /** Only if it must: a late write of the old home can then no longer change a key that the new one has decided. */
-    private CompletableFuture<Boolean> mayPassOver(
-            TableIncarnation incarnation, List<String> owed, Fact.OfHome passed) {
-        return passed.sites().isEmpty() || !setting.ports.level().hasReached(FormatLevel.V6)
-                ? CompletableFuture.completedFuture(false)
-                : setting.retained
-                        .isAnyDown(incarnation)
-                        .thenCompose(isDown -> isDown
-                                ? setting.retained.areNeedlessFor(owed, incarnation)
-                                : CompletableFuture.completedFuture(false));
+    private CompletableFuture<Void> open(HomeClaim claim, int incarnation) {
+        Goal goal = new Goal(
+                new Fact.OfHome(incarnation, claim, Fact.OfHome.Stage.OPENED, settings.retiredSites()),
+                settings.sites());
+        return tryToRepair(goal)
+                .thenCompose(isDone -> isDone && goal.sites.equals(settings.sites())
+                        ? catalog.record(table, List.of(goal.opened))
+                                .thenRun(() -> setting.ports.events().record(Event.HOME_OPENED, table, claim.site()))
+                        : Async.done());
     }
 
     /** One try only, so that tables whose ring is down do not keep the places of all others. */
@@ -208,9 +181,7 @@ final class HomeChange {
         }
         repair.keySet().retainAll(List.of(goal));
         int[] tries = {0};
-        return repair.computeIfAbsent(
-                        goal,
-                        first -> goal.passesOver ? setting.repairs.get().withoutOldCopies() : setting.repairs.get())
+        return repair.computeIfAbsent(goal, first -> setting.repairs.get())
                 .run("for its home", Optional.of(List.of(table)), () -> tries[0]++ == 0)
                 .thenApply(state -> {
                     if (state != RepairRequests.State.RUNNING) {

@@ -4,7 +4,6 @@ import dev.decant.mover.agreement.BarrierRepair;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
-import dev.decant.mover.groups.RetainedCopies;
 import dev.decant.mover.membership.MoverMembership;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.TableFacts;
@@ -53,8 +52,7 @@ public final class HomeKeeper {
             MoverMembership membership,
             StoreClient store,
             Function<String, CompletableFuture<Void>> handshake,
-            Supplier<BarrierRepair> repairs,
-            RetainedCopies retained) {
+            Supplier<BarrierRepair> repairs) {
         this.ports = ports;
         this.settings = settings;
         this.membership = membership;
@@ -67,8 +65,7 @@ public final class HomeKeeper {
                 new GuestHome(store.directory(), settings.site()),
                 new Rounds(ports, limits, store.ballots(), TableViews.byReading(catalog::load, settings.site())),
                 handshake,
-                repairs,
-                retained);
+                repairs);
         this.stepping = new PeriodicTask(ports, limits::lately, this::step);
         this.scanning = new PeriodicTask(ports, limits::lately, this::scan);
         membership.onChange(() -> scannedAfter = List.of());

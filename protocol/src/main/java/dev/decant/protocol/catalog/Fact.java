@@ -153,9 +153,7 @@ public sealed interface Fact {
             /** The one site decides nothing by a lesser claim any more, and all that it has decided is in the table. */
             YIELDED(2),
             /** The claim's site has all that the others have. The sites are those that were retired before it took that. */
-            OPENED(3),
-            /** It has done without a retained copy, in which failed rounds of those retired sites may lie. Written from format level 6 on. */
-            PASSED_OVER(4);
+            OPENED(3);
 
             private final int code;
 

@@ -84,23 +84,6 @@ public record TableHome(String first, List<Fact.OfHome> facts) {
                 || ofLatest(Fact.OfHome.Stage.OPENED).anyMatch(it -> it.sites().containsAll(retired));
     }
 
-    /** Those of the sites that may have decided, and whose writes no opened claim has taken since they were retired. */
-    public List<String> owedAmong(List<String> sites) {
-        return sites.stream()
-                .filter(this::mayHaveDecided)
-                .filter(site -> sitesAt(Fact.OfHome.Stage.OPENED).noneMatch(site::equals))
-                .toList();
-    }
-
-    /** The retired sites whose failed rounds may yet come from a copy that a home has passed over. */
-    public List<String> passedOver() {
-        return sitesAt(Fact.OfHome.Stage.PASSED_OVER).distinct().toList();
-    }
-
-    private Stream<String> sitesAt(Fact.OfHome.Stage stage) {
-        return facts.stream().filter(it -> it.stage() == stage).flatMap(it -> it.sites().stream());
-    }
-
     private Stream<Fact.OfHome> ofLatest(Fact.OfHome.Stage stage) {
         HomeClaim latest = latest();
         return facts.stream().filter(it -> it.stage() == stage && it.claim().equals(latest));

@@ -9,7 +9,6 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -53,8 +52,9 @@ public final class Restores {
         LiveSet live = documents.serving(view);
         DocumentVersion version = row.shownVersion();
         return live.newest(row.key()).thenApply(newest -> {
-            Optional<Row> ofRoot = newest.filter(it -> it.version().equals(row.version()) && it.isIntact());
-            Row same = ofRoot.filter(it -> it.shownVersion().turn().equals(version.turn()))
+            Row same = newest.filter(it -> it.version().equals(row.version())
+                            && it.isIntact()
+                            && it.shownVersion().turn().equals(version.turn()))
                     .orElse(row);
             if (same.isDeletion()
                     || !Arrays.equals(same.baseText(), row.baseText())
@@ -64,7 +64,7 @@ public final class Restores {
                         "version-taken",
                         "the key has this version with another text; to change the text, put it");
             }
-            return row.isAmended() ? ofRoot.map(row::inErasOf).orElse(row) : same;
+            return row.isAmended() ? row : same;
         });
     }
 }

@@ -31,9 +31,8 @@ public interface BallotStore {
      * @param closed their values are all done or replaced, and may be forgotten
      * @param loss 0, or the stamp of a loss of disks after which the group grants nothing until it is {@linkplain #reopen reopened}
      * @param unsettled the tables' groups that may still have, or take, the row of a round from before a loss
-     * @param era the name of the group's present one: see {@link dev.decant.protocol.row.Eras}
      */
-    record Epochs(long sealed, long closed, long loss, List<Long> unsettled, long era) {}
+    record Epochs(long sealed, long closed, long loss, List<Long> unsettled) {}
 
     /** Which ballot group has accepted a row, and in which epoch. */
     record Grant(long group, long epoch) {}

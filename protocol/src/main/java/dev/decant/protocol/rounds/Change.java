@@ -5,13 +5,11 @@ import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.Amendments.Deadline;
 import dev.decant.protocol.row.Backfill;
 import dev.decant.protocol.row.DocumentVersion;
-import dev.decant.protocol.row.Eras;
 import dev.decant.protocol.row.JsonMembers;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.PatchedFields;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
-import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -44,7 +42,6 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
      * @param floor the table's, which every new timestamp goes above
      * @param rootFloor what the root of an absent key goes just above
      * @param patchTag what a patch is to be tagged with, or 0 for nothing
-     * @param eras makes those that the row is to have from those that it had
      */
     record Moment(
             long micros,
@@ -53,26 +50,14 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
             int site,
             RandomGenerator random,
             UnaryOperator<Version> marking,
-            long patchTag,
-            UnaryOperator<Eras> eras) {
+            long patchTag) {
         Moment noEarlierThan(long least) {
-            return new Moment(Math.max(micros, least), floor, rootFloor, site, random, marking, patchTag, eras);
-        }
-
-        Moment afterEndOf(List<Integer> retired) {
-            UnaryOperator<Eras> later = had -> {
-                Eras all = eras.apply(had);
-                for (int other : retired) {
-                    all = all.afterEndOf(other);
-                }
-                return all;
-            };
-            return new Moment(micros, floor, rootFloor, site, random, marking, patchTag, later);
+            return new Moment(Math.max(micros, least), floor, rootFloor, site, random, marking, patchTag);
         }
 
         /** It draws here, as a large patch is applied off the loop. */
         Moment withNewTag() {
-            return new Moment(micros, floor, rootFloor, site, random, marking, random.nextLong() | 1, eras);
+            return new Moment(micros, floor, rootFloor, site, random, marking, random.nextLong() | 1);
         }
     }
 
@@ -115,11 +100,7 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
                 ? old.root()
                 : new Version(above(old.root().micros(), now), turn.tag());
         Row base = kind == Kind.PUT ? Row.document(key, turn, text) : Row.deletion(key, turn);
-        return applied(Row.amended(
-                key,
-                root,
-                Amendments.unpatched(turn, base.cell(), deadline)
-                        .in(now.eras.apply(row.map(Row::eras).orElse(Eras.NONE)))));
+        return applied(Row.amended(key, root, Amendments.unpatched(turn, base.cell(), deadline)));
     }
 
     private Effect patched(Row row, Moment now) {
@@ -144,9 +125,7 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
         tags.compute(now.site, (site, earlier) -> now.patchTag == 0 ? null : now.patchTag);
         PatchedFields fields = old.fields().merge(changes.build());
         Row patched = Row.amended(
-                row.key(),
-                row.version(),
-                new Amendments(old.turn(), old.base(), old.deadline(), seen, fields, tags, now.eras.apply(row.eras())));
+                row.key(), row.version(), new Amendments(old.turn(), old.base(), old.deadline(), seen, fields, tags));
         // Several sites' patches can together pass the limits. Such a row may then change, but not grow.
         boolean isTooLarge = patched.cell().length > Math.max(CELL_BYTES, row.cell().length)
                 || (patched.cell().length > DOCUMENT_BYTES
@@ -176,8 +155,7 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
         return applied(Row.amended(
                 row.key(),
                 row.version(),
-                Amendments.unpatched(turn, Row.deletion(row.key(), turn).cell(), Deadline.NONE)
-                        .in(now.eras.apply(row.eras()))));
+                Amendments.unpatched(turn, Row.deletion(row.key(), turn).cell(), Deadline.NONE)));
     }
 
     private static long above(long micros, Moment now) {

@@ -73,7 +73,6 @@ final class Round {
     private final Key record;
     private final TableViews.Held held;
     private final LiveSet live;
-    private final BallotStore.Cluster cluster;
     private final int site;
     private final RoundRoom.Share share;
     private final List<Petition> petitions;
@@ -88,7 +87,6 @@ final class Round {
     private List<Long> clocks = List.of();
     private long closed;
     private long ballotGroup;
-    private long era;
 
     /** As the requests that have been judged leave it. */
     private Optional<Row> row = Optional.empty();
@@ -106,7 +104,7 @@ final class Round {
             Subject subject,
             BallotStore.Turn turn,
             TableViews.Held held,
-            BallotStore.Cluster cluster,
+            int site,
             List<Petition> petitions,
             RoundRoom.Share share) {
         this.setting = setting;
@@ -116,8 +114,7 @@ final class Round {
         this.turn = turn;
         this.held = held;
         this.live = setting.live(held);
-        this.cluster = cluster;
-        this.site = cluster.ownSite();
+        this.site = site;
         this.share = share;
         this.beganNanos = setting.ports.loop().nanos();
         this.beganMicros = setting.ports.loop().wallMicros();
@@ -202,7 +199,6 @@ final class Round {
         requireGranted(promise);
         requireSettled(promise.epochs().unsettled());
         ballotGroup = promise.group();
-        era = promise.epochs().era();
         clocks = promise.clocks();
         inherited = Proposal.inheritedFrom(promise, setting.ports.level());
         closed = inherited.closed();
@@ -251,8 +247,7 @@ final class Round {
                 site,
                 loop.random(),
                 setting.views::marked,
-                0,
-                setting.ports.level().hasReached(FormatLevel.V6) ? eras -> eras.after(site, era) : eras -> eras);
+                0);
         Optional<Row> inheritedRow = inherited
                 .stamps()
                 .filter(it -> it.areOutdatedBy(read, site))
@@ -336,7 +331,6 @@ final class Round {
         patchedBytes += isPatch ? before.map(Row::bytes).orElse(0) + change.text().length : 0;
         boolean isTagged = setting.ports.level().hasReached(FormatLevel.V5);
         Change.Moment stamped = (isTagged && isPatch ? now.withNewTag() : now)
-                .afterEndOf(change.isConditional() ? passedOver() : List.of())
                 .noEarlierThan(Math.max(
                         petition.reservedMicros(), stamps.orElse(Stamps.NONE).known() + 1));
         // Any other change draws on the loop's randomness.
@@ -355,14 +349,6 @@ final class Round {
                     petition.isProposed = true;
                     answers.add(() -> petition.tell(ruling));
                 });
-    }
-
-    /** Their ballots are gone as if they were lost, and no settling has asked the copy that was passed over. */
-    private List<Integer> passedOver() {
-        return held.view().home().passedOver().stream()
-                .map(cluster.sites()::indexOf)
-                .filter(number -> number >= 0)
-                .toList();
     }
 
     /** It is refused only once this ballot is accepted. Until then, the unknown stamp may be that of a round which has overtaken this one. */

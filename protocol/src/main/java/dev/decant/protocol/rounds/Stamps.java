@@ -1,7 +1,5 @@
 package dev.decant.protocol.rounds;
 
-import static dev.decant.protocol.row.Amendments.SITE_SHIFT;
-
 import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
@@ -28,6 +26,8 @@ record Stamps(long known, long forgotten, long base, List<Open> open) {
 
     /** A claim above this could leave a plain write no greater version. Only a restore brings such stamps. */
     private static final long GREATEST = Version.GREATEST_MICROS / 4;
+
+    private static final int SITE_SHIFT = 56;
 
     /**
      * A write that may have yet to reach the table. A rival that has outbid it can have the same stamp, as when both get the next microsecond

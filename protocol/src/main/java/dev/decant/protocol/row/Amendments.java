@@ -1,6 +1,5 @@
 package dev.decant.protocol.row;
 
-import dev.decant.protocol.Safeguard;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
@@ -9,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 
 /**
  * What has become of a row since its <em>root</em>, the last plain write. Conditional writes, patches and
@@ -23,7 +21,6 @@ import java.util.function.IntPredicate;
  * @param fields each top-level name that has been patched
  * @param patchTags for each site, a random tag of that last patch, from format level 5 on. Two rival patches can have one version, and only
  *     this tells which of them the row has. No client sees it
- * @param eras from format level 6 on. They outlast the base, and no client sees them
  */
 public record Amendments(
         Version turn,
@@ -31,17 +28,9 @@ public record Amendments(
         Deadline deadline,
         SortedMap<Integer, Long> seen,
         PatchedFields fields,
-        SortedMap<Integer, Long> patchTags,
-        Eras eras) {
+        SortedMap<Integer, Long> patchTags) {
     public static final Version NO_TURN = new Version(0, 0);
 
-    /** A turn's tag begins with the number of the site that has made it. */
-    public static final int SITE_SHIFT = 56;
-
-    /** What is added to a site's number to list its era in the cell. */
-    private static final int ERAS_FROM = Integer.MIN_VALUE;
-
-    private static final int TAGS_FROM = Integer.MIN_VALUE / 2;
     private static final int DEADLINE_AT = 2 * Long.BYTES;
     private static final int SITE_AND_NUMBER_BYTES = Integer.BYTES + Long.BYTES;
     private static final int SEEN_AT = DEADLINE_AT + SITE_AND_NUMBER_BYTES;
@@ -53,7 +42,7 @@ public record Amendments(
 
     public Amendments(
             Version turn, byte[] base, Deadline deadline, SortedMap<Integer, Long> seen, PatchedFields fields) {
-        this(turn, base, deadline, seen, fields, Collections.emptySortedMap(), Eras.NONE);
+        this(turn, base, deadline, seen, fields, Collections.emptySortedMap());
     }
 
     /** The reading of that site's count of seconds at which the document expires. */
@@ -74,10 +63,6 @@ public record Amendments(
 
     public static Amendments unpatched(Version turn, byte[] plainCell, Deadline deadline) {
         return new Amendments(turn, plainCell, deadline, new TreeMap<>(), PatchedFields.NONE);
-    }
-
-    public Amendments in(Eras others) {
-        return new Amendments(turn, base, deadline, seen, fields, patchTags, others);
     }
 
     /** The base's text with the patches. */
@@ -113,18 +98,7 @@ public record Amendments(
         return bySite(in.position(SEEN_AT)).getOrDefault(~site, 0L);
     }
 
-    /** Reads only that part of the bytes. */
-    static Eras erasIn(ByteBuffer in) {
-        return erasOf(bySite(in.position(SEEN_AT)));
-    }
-
-    private static Eras erasOf(SortedMap<Integer, Long> bySite) {
-        SortedMap<Integer, Long> eras = new TreeMap<>();
-        bySite.headMap(TAGS_FROM).forEach((listed, era) -> eras.put(listed - ERAS_FROM, era));
-        return eras.isEmpty() ? Eras.NONE : new Eras(eras);
-    }
-
-    /** The cell has one list: each timestamp under its site's number, each tag under the complement of that, and the eras far below. */
+    /** The cell has one list: each timestamp under its site's number, and each tag under the complement of that. */
     private static SortedMap<Integer, Long> bySite(ByteBuffer in) {
         SortedMap<Integer, Long> all = new TreeMap<>();
         for (int left = in.getInt(); left > 0; left--) {
@@ -133,42 +107,8 @@ public record Amendments(
         return all;
     }
 
-    /** Patches die with their base. Those of one base are all kept, and of one name the later. But see {@link Eras}. */
+    /** Patches die with their base. Those of one base are all kept, and of one name the later. */
     Amendments merge(Amendments other) {
-        if (eras.equals(other.eras) || !Safeguard.LATER_ERA_OUTRANKS.holds()) {
-            return mergeInOneEra(other).in(eras.merge(other.eras));
-        }
-        return validBeside(other).mergeInOneEra(other.validBeside(this)).in(eras.merge(other.eras));
-    }
-
-    /**
-     * Without the writes of each site for which the other has a later era. Those that count are part of the other, or overruled by it. What
-     * other sites have patched onto a void base was acknowledged, so it goes onto the other's base.
-     */
-    private Amendments validBeside(Amendments other) {
-        IntPredicate isVoid = site -> eras.isBehind(other.eras, site);
-        Amendments based = hasVoidTurnBeside(other) ? other : this;
-        SortedMap<Integer, Long> validSeen = new TreeMap<>(seen);
-        validSeen.keySet().removeIf(isVoid::test);
-        SortedMap<Integer, Long> validTags = new TreeMap<>(patchTags);
-        validTags.keySet().removeIf(isVoid::test);
-        return new Amendments(
-                based.turn,
-                based.base,
-                based.deadline,
-                validSeen,
-                validSeen.size() == seen.size() ? fields : fields.without(isVoid),
-                validTags,
-                eras);
-    }
-
-    /** An expiry sets the last bit of its document's turn, whichever site makes it. So that of the other's own document is never void. */
-    private boolean hasVoidTurnBeside(Amendments other) {
-        return new Version(turn.micros(), turn.tag() & ~1L).compareTo(other.turn) > 0
-                && eras.isBehind(other.eras, (int) (turn.tag() >>> SITE_SHIFT));
-    }
-
-    private Amendments mergeInOneEra(Amendments other) {
         int order = BY_BASE.compare(this, other);
         if (order != 0 && !turn.equals(other.turn)) {
             return order > 0 ? this : other;
@@ -184,11 +124,11 @@ public record Amendments(
                 }
             });
         }
-        return new Amendments(turn, greater.base, greater.deadline, allSeen, fields.merge(other.fields), tags, eras);
+        return new Amendments(turn, greater.base, greater.deadline, allSeen, fields.merge(other.fields), tags);
     }
 
     byte[] toBytes() {
-        int entries = seen.size() + patchTags.size() + eras.bySite().size();
+        int entries = seen.size() + patchTags.size();
         int size = 36
                 + base.length
                 + SITE_AND_NUMBER_BYTES * entries
@@ -197,7 +137,6 @@ public record Amendments(
         out.putInt(deadline.site).putLong(deadline.count).putInt(entries);
         seen.forEach((site, micros) -> out.putInt(site).putLong(micros));
         patchTags.forEach((site, tag) -> out.putInt(~site).putLong(tag));
-        eras.bySite().forEach((site, era) -> out.putInt(ERAS_FROM + site).putLong(era));
         return out.putInt(base.length).put(base).put(fields.bytes()).array();
     }
 
@@ -206,9 +145,9 @@ public record Amendments(
         Deadline deadline = new Deadline(in.getInt(), in.getLong());
         SortedMap<Integer, Long> bySite = bySite(in);
         SortedMap<Integer, Long> tags = new TreeMap<>();
-        bySite.subMap(TAGS_FROM, 0).forEach((complement, tag) -> tags.put(~complement, tag));
+        bySite.headMap(0).forEach((complement, tag) -> tags.put(~complement, tag));
         byte[] base = bytes(in);
-        return new Amendments(turn, base, deadline, bySite.tailMap(0), new PatchedFields(in), tags, erasOf(bySite));
+        return new Amendments(turn, base, deadline, bySite.tailMap(0), new PatchedFields(in), tags);
     }
 
     static byte[] bytes(ByteBuffer in) {

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,19 +51,6 @@ public final class PatchedFields extends AbstractMap<String, Amendments.Field> {
             }
             if (order >= 0) {
                 theirs.advance();
-            }
-        }
-        return new PatchedFields(out.putInt(0, count).flip());
-    }
-
-    /** Without the names that those sites have patched last. */
-    PatchedFields without(IntPredicate sites) {
-        ByteBuffer out = ByteBuffer.allocate(bytes.limit()).putInt(0);
-        int count = 0;
-        for (Cursor own = new Cursor(bytes); !own.isAtEnd(); own.advance()) {
-            if (!sites.test(own.site())) {
-                own.copyTo(out);
-                count++;
             }
         }
         return new PatchedFields(out.putInt(0, count).flip());
@@ -130,10 +116,6 @@ public final class PatchedFields extends AbstractMap<String, Amendments.Field> {
                 return true;
             }
             return Amendments.Field.ORDER.compare(field(), other.field()) >= 0;
-        }
-
-        int site() {
-            return all.getInt(nameEnd + Long.BYTES);
         }
 
         private Amendments.Field field() {

@@ -101,8 +101,7 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
 
     /**
      * The least row that has all that both have. It is commutative, associative and idempotent, so rows may arrive late,
-     * twice or in any order. It is this very object if the other adds nothing. The one exception is a row whose ballot was lost:
-     * what that has overruled before it is found {@linkplain Eras void} must come again from a replica that still has it.
+     * twice or in any order. It is this very object if the other adds nothing.
      */
     public Row merge(Row other) {
         return mergeCells(other).withClaim(Math.max(claim, other.claim));
@@ -149,10 +148,6 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
         return is(AMENDED) ? Amendments.patchTagIn(body(), site) : 0;
     }
 
-    public Eras eras() {
-        return is(AMENDED) ? Amendments.erasIn(body()) : Eras.NONE;
-    }
-
     /** Of all timestamps in the version that clients see. */
     public long greatestMicros() {
         if (!is(AMENDED)) {
@@ -185,13 +180,7 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
         return amended(
                 key,
                 version(),
-                new Amendments(
-                        old.turn(), old.base(), deadline, old.seen(), old.fields(), old.patchTags(), old.eras()));
-    }
-
-    /** The same write, in the eras of that row of its key. None of it is then void beside that row. */
-    public Row inErasOf(Row other) {
-        return amended(key, version(), amendments().in(other.eras()));
+                new Amendments(old.turn(), old.base(), deadline, old.seen(), old.fields(), old.patchTags()));
     }
 
     /** The text of the last put, without the patches since. Empty after a delete. */

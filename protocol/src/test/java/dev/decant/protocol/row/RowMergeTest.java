@@ -123,8 +123,7 @@ class RowMergeTest {
                         Amendments.Deadline.NONE,
                         new TreeMap<>(Map.of(site, micros)),
                         PatchedFields.of(Map.of(name, new Amendments.Field(micros, site, bytes("1")))),
-                        new TreeMap<>(tag == 0 ? Map.of() : Map.of(site, tag)),
-                        Eras.NONE));
+                        new TreeMap<>(tag == 0 ? Map.of() : Map.of(site, tag))));
     }
 
     private static byte[] bytes(String text) {

@@ -40,9 +40,6 @@ public final class BallotCalls {
     /** Of the row whose timestamp is the last epoch that a loss of ballots has closed. It has a claim while a later loss awaits that. */
     public static final Key LOSSES = new Key(0, "losses");
 
-    /** Of the row whose timestamp is the second in which a replica last joined in doubt. Two old disks leave no other sign. */
-    public static final Key DOUBTS = new Key(0, "doubts");
-
     private BallotCalls() {}
 
     /** That row, once the epoch is closed. It lists the tables' groups that have yet to be settled, and of two the shorter list wins. */
@@ -79,8 +76,7 @@ public final class BallotCalls {
             @Tag(2) long sealed,
             @Tag(3) long closed,
             @Tag(4) long loss,
-            @Tag(64) List<Long> unsettled,
-            @Tag(65) long era) {}
+            @Tag(64) List<Long> unsettled) {}
 
     /** A ticket that is not let in within its patience keeps its place for a while, so that it can ask again. */
     public record Enter(

@@ -129,8 +129,7 @@ final class BallotGroups implements BallotStore {
                                     Math.max(one.body().loss(), other.body().loss()),
                                     // Either may have an older list, which at worst keeps a round waiting.
                                     Stream.concat(one.body().unsettled().stream(), other.body().unsettled().stream())
-                                            .toList(),
-                                    Math.max(one.body().era(), other.body().era())),
+                                            .toList()),
                             List.of(one.voice().clockMicros(), other.voice().clockMicros()));
                 });
     }

@@ -1,17 +1,14 @@
 package dev.decant.store.replica;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.Unavailable;
-import dev.decant.protocol.row.Eras;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
-import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.BallotCalls;
 import dev.decant.store.call.Call;
@@ -36,7 +33,6 @@ final class BallotKeeper {
     private final Shard shard;
     private final Place epochs;
     private final Place losses;
-    private final Place doubts;
     private final Turnstile turnstile;
 
     BallotKeeper(Core core) {
@@ -44,7 +40,6 @@ final class BallotKeeper {
         this.shard = Shard.ofBallots(core.state().group());
         this.epochs = new Place(shard, BallotCalls.EPOCHS);
         this.losses = new Place(shard, BallotCalls.LOSSES);
-        this.doubts = new Place(shard, BallotCalls.DOUBTS);
         this.turnstile = new Turnstile(core);
     }
 
@@ -63,20 +58,6 @@ final class BallotKeeper {
                             Row loss = Row.claiming(BallotCalls.LOSSES, closedOf(commit.row(losses)) + 1);
                             commit.write(shard, loss, Origin.REPEATED);
                         }));
-    }
-
-    /** For a replica that is about to vote beside one that did not. Both disks may be old ones, so a new era begins. That refuses nothing. */
-    static CompletableFuture<Void> recordDoubt(Core core) {
-        Shard shard = Shard.ofBallots(core.state().group());
-        Place doubts = new Place(shard, BallotCalls.DOUBTS);
-        return core.roster().isFirstRunEver()
-                ? Async.done()
-                : core.queue().submit(WriteQueue.Kind.CLIENT, List.of(doubts), 0, commit -> {
-                    long second = Math.max(
-                            closedOf(commit.row(doubts)) + 1,
-                            MICROSECONDS.toSeconds(core.loop().wallMicros()));
-                    commit.write(shard, Row.deletion(BallotCalls.DOUBTS, new Version(second, 0)), Origin.REPEATED);
-                });
     }
 
     void serve(Handlers handlers) {
@@ -98,7 +79,7 @@ final class BallotKeeper {
         return core.queue()
                 .submitInParts(
                         WriteQueue.Kind.CLIENT,
-                        List.of(epochs, losses, doubts),
+                        List.of(epochs, losses),
                         Rows.places(shard, rows),
                         Rows.weight(rows),
                         (commit, from, to) -> votes.add(vote(commit, rows.subList(from, to), casts)))
@@ -137,8 +118,7 @@ final class BallotKeeper {
                 lastSealed,
                 closedOf(marks),
                 loss,
-                lost.map(BallotCalls::unsettledIn).orElse(List.of()),
-                Eras.nameOf(closedOf(lost), closedOf(commit.row(doubts))));
+                lost.map(BallotCalls::unsettledIn).orElse(List.of()));
     }
 
     private CompletableFuture<BallotCalls.Entered> enter(BallotCalls.Enter enter) {

@@ -369,7 +369,7 @@ final class Join {
     private CompletableFuture<Void> recordAnyLoss() {
         long group = core.state().group();
         if (disksThatLostRows() < Math.min(2, core.roster().group().seats())) {
-            return Group.isOfBallots(group) ? BallotKeeper.recordDoubt(core) : Async.done();
+            return Async.done();
         }
         if (Group.isCatalog(group)) {
             return Group.isOfBallots(group) ? BallotKeeper.recordLoss(core) : Async.done();
