@@ -21,6 +21,7 @@ import dev.decant.sim.nodes.Drive;
 import dev.decant.sim.nodes.SimulatedBucket;
 import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.nodes.SimulatedStore;
+import dev.decant.store.archive.ArchiveNames;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.port.StoreLimits;
@@ -386,6 +387,24 @@ class ArchiveTest {
                 .flatMap(it -> it.drive().folders().stream())
                 .flatMap(it -> it.image().shards().stream())
                 .allMatch(it -> it.state() == ShardState.PURGED));
+        expectAllDocuments();
+    }
+
+    /** What a cluster made from copies of the disks does to one site's folder. The operator then puts the objects back. */
+    @Test
+    void aStrangersTombstoneHarmsNoOtherSite() {
+        move("cold");
+        put(0, "k1", "{\"second\":1}");
+        world.runFor(Duration.ofSeconds(2));
+        List<String> east = objectsIn("east");
+        List<String> tombstones = east.stream().map(ArchiveNames::tombstoneOf).distinct().toList();
+        tombstones.forEach(bucket::plant);
+        east.forEach(bucket::hide);
+        documents.keySet().stream().limit(10).forEach(key -> get(0, key));
+        world.runFor(Duration.ofSeconds(5));
+        tombstones.forEach(bucket::lose);
+        bucket.showAll();
+        world.runFor(SWEEP);
         expectAllDocuments();
     }
 

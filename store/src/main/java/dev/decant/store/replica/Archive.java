@@ -259,15 +259,15 @@ public final class Archive {
     }
 
     /**
-     * This disk is an old one, as its site has purged the shard and deleted its objects. What they had was carried then. It seals the shard
-     * first, in a sync of its own, or a client could read it without them. Its own rows are then carried like any old disk's.
+     * This disk seems to be an old one, as the bucket says that its site has purged the shard. But a seal travels to all sites, and a
+     * cluster made from copies of these disks writes the same tombstones. So only a mover seals it, and reads are refused until then.
      */
     private void giveUp(Shard shard) {
         if (core.isOpen() && givingUp.add(shard)) {
             Async.whenEnded(
-                    core.queue()
-                            .submit(commit -> commit.seal(shard))
-                            .thenCompose(synced -> core.queue().submit(commit -> commit.dropBlocks(shard))),
+                    Async.call(() -> isSealed(shard)
+                            ? core.queue().submit(commit -> commit.dropBlocks(shard))
+                            : Async.done()),
                     (done, failure) -> givingUp.remove(shard));
         }
     }
