@@ -397,7 +397,8 @@ class ArchiveTest {
         put(0, "k1", "{\"second\":1}");
         world.runFor(Duration.ofSeconds(2));
         List<String> east = objectsIn("east");
-        List<String> tombstones = east.stream().map(ArchiveNames::tombstoneOf).distinct().toList();
+        List<String> tombstones =
+                east.stream().map(ArchiveNames::tombstoneOf).distinct().toList();
         tombstones.forEach(bucket::plant);
         east.forEach(bucket::hide);
         documents.keySet().stream().limit(10).forEach(key -> get(0, key));

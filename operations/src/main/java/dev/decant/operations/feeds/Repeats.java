@@ -195,10 +195,13 @@ final class Repeats {
                             it -> ask(it.getKey(), since(FeedMarks.createdMicros(marks), it.getValue()), comesSecond)));
         }
 
-        /** A feed has passed all entries from before its creation, and has reported none of them. */
+        /**
+         * A feed has passed all entries from before its creation, and has reported none of them. One from before format level 6 does not
+         * know when that was, so it leaves nothing out.
+         */
         List<RowHead> since(long createdMicros, List<RowHead> heads) {
             return heads.stream()
-                    .filter(it -> it.greatestMicros() > createdMicros)
+                    .filter(it -> createdMicros != 0 && it.greatestMicros() > createdMicros)
                     .toList();
         }
 

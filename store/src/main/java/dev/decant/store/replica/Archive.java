@@ -265,9 +265,8 @@ public final class Archive {
     private void giveUp(Shard shard) {
         if (core.isOpen() && givingUp.add(shard)) {
             Async.whenEnded(
-                    Async.call(() -> isSealed(shard)
-                            ? core.queue().submit(commit -> commit.dropBlocks(shard))
-                            : Async.done()),
+                    Async.call(() ->
+                            isSealed(shard) ? core.queue().submit(commit -> commit.dropBlocks(shard)) : Async.done()),
                     (done, failure) -> givingUp.remove(shard));
         }
     }
