@@ -1,6 +1,6 @@
 # A fill is read back through the database
 
-**The problem.** After [4201](4201-a-fill-is-verified-by-its-verifiers-own-log.md) no replica read a fill's rows after their ingest. A bug in ingesting would meet the same file on all three, and be promoted.
+**The problem.** After [4201](4201-a-fill-is-verified-by-the-verifiers-log.md) no replica read a fill's rows after their ingest. A bug in ingesting would meet the same file on all three, and be promoted.
 
 | option | verdict |
 | --- | --- |

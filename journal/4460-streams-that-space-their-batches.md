@@ -1,6 +1,6 @@
 # Streams that space their batches, and what a request still costs
 
-**The problem.** A batch costs its two ends about as much as ten rows: a call, a wake-up, three packets, a notice to a neighbour and two syncs. In four sites at 1,200 requests a second, a request took 1,500 to 1,700 µs and 9 packets, of which about 2 were streams'. [4262](4262-a-requests-profile-is-still-flat.md) did not lengthen the batches, because a feed or a get with `atLeast` could not say that it waits.
+**The problem.** A batch costs its two ends about as much as ten rows: a call, a wake-up, three packets, a notice to a neighbour and two syncs. In four sites at 1,200 requests a second, a request took 1,500 to 1,700 µs and 9 packets, of which about 2 were streams'. [4262](4262-a-request-is-still-flat.md) did not lengthen the batches, because a feed or a get with `atLeast` could not say that it waits.
 
 **The rule.** A stream of a table's group that has kept flowing for some 64 batches sends only at multiples of 300 ms on the wall clock. A few writes cross as soon as before. The spacing ends:
 

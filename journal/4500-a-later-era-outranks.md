@@ -1,6 +1,6 @@
 # A later era outranks a row whose ballot was lost
 
-**The problem.** A conditional write fails with its row on one replica, two disks of its ballots are lost, and a rival is acknowledged. [4082](4082-lost-ballots-end-their-rows.md) has the rival wait until every replica has been asked. But the row can lie where nobody asks: in a copy that a move has left, on a replaced node, on the wire, or on a disk that is put back ([4301](4301-two-rare-wrong-answers-end-and-two-stay.md)). It then replaced the rival for good. Four stories showed that.
+**The problem.** A conditional write fails with its row on one replica, two disks of its ballots are lost, and a rival is acknowledged. [4082](4082-lost-ballots-end-their-rows.md) has the rival wait until every replica has been asked. But the row can lie where nobody asks: in a copy that a move has left, on a replaced node, on the wire, or on a disk that is put back ([4301](4301-two-rare-answers-end-and-two-stay.md)). It then replaced the rival for good. Four stories showed that.
 
 | option | what it lacks or costs |
 | --- | --- |
@@ -36,6 +36,7 @@ Only the last was built, and the others are argued.
 
 **The eras are not in the product.** They were built in "Let what a site does after a loss of ballots outrank its earlier rounds in the merge of rows" and "Begin a new era after any join in doubt of the ballots", and no release has stored one. A review found that they drop acknowledged writes which had survived before:
 
+- A site's patch had reached another site. In a cut the first lost its power, went on from old disks at an operator's word, and patched another field. The healing erased the first patch in both. The simulator cannot see that, as each of its sites always patches the same fields, so no story pins it.
 - A retired home's patch had reached one replica of another site, which was silent while the [new home](4501-a-home-passes-over-a-retained-copy.md) decided that key. The patch was void when the replica came back. No disk was lost, and the checkers saw nothing. `a-retired-homes-patch-outlives-its-silent-replica` now pins that it stays.
 - An acknowledged restore of a document was void if it crossed the key's first round after any earlier loss of power. That was shown on the merge alone.
 

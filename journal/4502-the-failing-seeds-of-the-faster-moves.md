@@ -1,6 +1,6 @@
 # The failing seeds of the faster moves
 
-These are the seeds of [4362](4362-the-checks-of-the-faster-moves.md), and those that have failed since. Each was replayed on its own commit, and passed there with its fix.
+These are the seeds of [4362](4362-the-tests-and-seeds-after-the-first-changes.md), and those that have failed since. Each was replayed on its own commit, and passed there with its fix.
 
 | seed | who was wrong | the cause | the story |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # What ending the last stale read of a resumed machine would cost
 
-**The problem.** A machine that is resumed with its memory gives stale reads if its clock does not show the snapshot ([4101](4101-a-replica-that-may-have-been-resumed-is-asked-last.md)). [4301](4301-two-rare-wrong-answers-end-and-two-stay.md) proves that without faults either every read hears all three replicas, or every write waits for all three. **It stays a known issue:** it can be ended, so it is no assumption, and we did not pay the price.
+**The problem.** A machine that is resumed with its memory gives stale reads if its clock does not show the snapshot ([4101](4101-a-replica-that-may-have-been-resumed-is-asked-last.md)). [4301](4301-two-rare-answers-end-and-two-stay.md) proves that without faults either every read hears all three replicas, or every write waits for all three. **It stays a known issue:** it can be ended, so it is no assumption, and we did not pay the price.
 
 | what could show the resume | why it does not end it |
 | --- | --- |

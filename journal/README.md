@@ -1047,3 +1047,24 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [4362](4362-the-tests-and-seeds-after-the-first-changes.md) The tests and new seeds after the first changes to moves.
 - [4380](4380-the-promises-checked-on-the-faster-moves.md) The promises, checked on the faster moves.
 - [4390](4390-three-clients-play-one-set-of-cases.md) Three clients play one set of cases.
+- [4400](4400-a-fill-is-read-back-through-the-database.md) A fill is read back through the database.
+- [4401](4401-what-a-piece-waits-for.md) What a piece of a fill waits for.
+- [4420](4420-the-disk-work-after-a-batch.md) The disk work after a batch.
+- [4421](4421-the-idle-class-does-not-give-way-at-once.md) The idle class does not give way at once.
+- [4422](4422-the-default-budget.md) The default budget.
+- [4440](4440-views-come-in-bulk.md) Views come in bulk.
+- [4441](4441-small-moves-follow-the-budget.md) Small moves follow the budget.
+- [4460](4460-streams-that-space-their-batches.md) Streams that space their batches, and what a request still costs.
+- [4461](4461-data-that-does-not-fit-in-memory.md) Data that does not fit in memory.
+- [4462](4462-cold-servers-overload-and-every-call.md) Cold servers, an overload, and the time of every call.
+- [4480](4480-a-feed-leaves-out-what-it-has-acknowledged.md) A feed leaves out only what it has acknowledged.
+- [4481](4481-nothing-is-forgotten-and-memory-stays-level.md) Nothing is forgotten, and memory stays level.
+- [4500](4500-a-later-era-outranks.md) A later era outranks a row whose ballot was lost.
+- [4501](4501-a-home-passes-over-a-retained-copy.md) A new home passes over a retained copy that is down.
+- [4502](4502-the-failing-seeds-of-the-faster-moves.md) The failing seeds of the faster moves.
+- [4503](4503-what-ending-the-last-stale-read-would-cost.md) What ending the last stale read of a resumed machine would cost.
+- [4520](4520-an-archive-is-a-replica-whose-fill-lies-in-a-bucket.md) An archive is a replica whose fill lies in a bucket.
+- [4540](4540-a-backfill-below-every-write.md) A backfill that loses to every write.
+- [4541](4541-one-counter-for-a-tokens-rate.md) One counter for a token's rate.
+- [4560](4560-five-hundred-machines-again.md) Five hundred machines again.
+- [4561](4561-the-rig-and-the-cell-after-the-second-changes.md) The rig and the cell after the second changes to moves.

@@ -301,9 +301,11 @@ public final class RoundHistory {
         require(base.size() == 1 && base.get(0).makesDocument(), read, "nobody has put that");
         for (KeyRequest write : Stream.concat(base.stream(), patches.stream()).toList()) {
             require(write.mayHaveWritten() && write.began <= read.ended, read, "it shows %s", write);
-            // A patch gives a backfill another turn.
+            // A patch gives a backfill another turn, whose time is still zero.
             require(
-                    (write.is(Verb.BACKFILL) && !read.shown().seen().isEmpty())
+                    (write.is(Verb.BACKFILL)
+                                    && !read.shown().seen().isEmpty()
+                                    && read.shown().turn().micros() == 0)
                             || bases.computeIfAbsent(write, first -> baseOf(write.version.orElse(read.shown())))
                                     .equals(baseOf(read.shown())),
                     read,
