@@ -1068,4 +1068,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [4541](4541-one-counter-for-a-tokens-rate.md) One counter for a token's rate.
 - [4560](4560-five-hundred-machines-again.md) Five hundred machines again.
 - [4561](4561-the-rig-and-the-cell-after-the-second-changes.md) The rig and the cell after the second changes to moves.
+- [4562](4562-the-tests-and-seeds-after-the-second-changes.md) The tests and new seeds after the second changes to moves.
 - [4580](4580-the-promises-checked-on-archives-backfills-and-feeds.md) The promises, checked on archives, backfills and feeds.
