@@ -1,6 +1,6 @@
 # Storms that reached no verdict, or excused too much (K39, K76, K82)
 
-**Found by** a review of [2410](2410-the-last-check-of-0.5.0.md). Someone else has read these changes. They found that the short form below is no answer to the two failures, and that the retry of `add-node`, and of `add-site`, takes any failing exit.
+**Found by** a review of [2410](2410-the-last-check-of-0-5-0.md). Someone else has read these changes. They found that the short form below is no answer to the two failures, and that the retry of `add-node`, and of `add-site`, takes any failing exit.
 
 | what was wrong | now |
 | --- | --- |

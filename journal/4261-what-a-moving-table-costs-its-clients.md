@@ -12,7 +12,7 @@
 | 23 brisk moves of 130 ms each, which were the cluster's first | 2.3 / 9.8 / 37 | 1.9 / 7.1 / 23 |
 | of that, during `mirroring` | 2.2 / 11.4 / 66 | 1.6 / 5.9 / 33 |
 
-So reading two copies costs 1.0 to 1.3 times, and a split no more than another move. **Most of the 2.6 is what a move's work does to every table on its nodes,** which was 2.3 in the same runs of [4162](4162-what-the-fixes-cost.md). That is also the likely reason why a table that is being split stayed at three times: it is its nodes' only table. [Asking three](4260-which-replicas-a-read-asks.md) and the nodes' budget are the remedies for that. The rest came at the announcements: each stopped the table's requests on every server for a read of the catalog, and the first requests then paid for all that was cold about the new copy.
+So reading two copies costs 1.0 to 1.3 times, and a split no more than another move. **Most of the 2.6 is what a move's work does to every table on its nodes,** which was 2.3 in the same runs of [4162](4162-what-the-fixes-of-0-7-0-cost.md). That is also the likely reason why a table that is being split stayed at three times: it is its nodes' only table. [Asking three](4260-which-replicas-a-read-asks.md) and the nodes' budget are the remedies for that. The rest came at the announcements: each stopped the table's requests on every server for a read of the catalog, and the first requests then paid for all that was cold about the new copy.
 
 ## The next view is loaded ahead
 

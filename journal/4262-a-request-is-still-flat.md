@@ -29,7 +29,7 @@ Three clusters at one rate were to give the codec's and the inlining's gains by 
 
 ## The slow writes after idling
 
-[4162](4162-what-the-fixes-cost.md) saw the writes' p99 at 23 to 71 ms in the first window after the idle one, where 1827d500 had 9.6. Reads were not affected, which points at the disk. No request waits for a foretelling, and idling changes nothing about it.
+[4162](4162-what-the-fixes-of-0-7-0-cost.md) saw the writes' p99 at 23 to 71 ms in the first window after the idle one, where 1827d500 had 9.6. Reads were not affected, which points at the disk. No request waits for a foretelling, and idling changes nothing about it.
 A likelier cause, **from reading the code and not from a run**, is `CalmFlush`. It looks every 10 s, and flushes if the last 10 s brought few writes. The idle window lasts 12 s, so it flushes either not at all, or just as the next window begins, and then on all twelve nodes and their one disk at once. Which of the two happens depends on the time from the nodes' start to that window, which is nearly the same in each run of one commit. To test that, run both commits with `--quiet 25`: neither should then show it.
 
 `lab load --reserve` now writes as the Java client does, which the study priced at 110 µs and two packets for each put.

@@ -1,22 +1,76 @@
 # The journal
 
-One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. The documents (`docs/architecture.md` at 8daf97dd) say what is true now, and these files how it came about.
+One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. [The manual](../README.md#the-manual) says what is true now, and these files how it came about.
 
-A file is not rewritten when the code changes. So those before 0305 mostly **use old names** for classes, modules and ideas, and [0305](0305-layout-and-names.md) has the table of old and new ones.
+## The 40 decisions that shape today's product
 
-## The decisions that shape today's product
+**What Decant is for**
 
-Read these first. Many of the others are about Cassandra, which is gone.
+1. [0001](0001-main-job-and-target.md) The main job is a week's batch of live moves, and speed counts only while clients do not notice.
 
-1. [0001](0001-main-job-and-target.md): the main job, and how its speed is counted.
-2. [0003](0003-the-move-protocol.md): a move is a set of facts, and each site confirms each step.
-3. [0004](0004-one-ledger-port.md): one thread runs the protocol, so a simulator can run it too.
-4. [1400](1400-a-store-of-our-own.md): a store of our own, and its formats.
-5. [1721](1721-replicas-streams-and-joins.md): replicas follow each other's logs, and join before they vote.
-6. [1480](1480-the-catalog-on-groups.md): the catalog lives on the same store.
-7. [1500](1500-a-fill-in-two-passes.md) and [1501](1501-the-steps-on-groups.md): a move is a fill and a carry.
-8. [1502](1502-agreement-as-an-age.md): how far the sites agree is an age, and a repair is a barrier.
-9. [4000](4000-one-format-level-with-a-floor-on-the-nodes.md): one format level, which only rises.
+**The protocol of a move**
+
+2. [0003](0003-the-move-protocol.md) A move is a set of facts that only grows, and each site confirms each step. No lock and no timer orders it.
+3. [0200](0200-states-that-mean-what-they-say.md) `mirroring` really mirrors, and `consistent` compares the sites, so a move strands no write.
+4. [0202](0202-no-one-clock-ends-a-retention.md) No one clock and no later move ends an old copy's retention.
+5. [0250](0250-a-name-is-not-a-table.md) A table has an id beside its name, so a late command cannot meet the next table of that name.
+6. [0480](0480-retiring-a-site.md) A lost site is retired once all the others have fenced it, and moves then go on without it.
+7. [1860](1860-a-guest-takes-the-same-steps.md) A site that does not store a table takes the same steps, on another site's replicas.
+8. [4120](4120-a-collection-waits-until-it-is-alone.md) A move collects deletion markers only once no other copy could bring a document back.
+
+**The store**
+
+9. [1400](1400-a-store-of-our-own.md) Decant keeps its tables in a store of its own, on RocksDB.
+10. [1721](1721-replicas-streams-and-joins.md) Replicas follow each other's logs, and one that may have forgotten something catches up before it votes.
+11. [1540](1540-what-proves-a-disk-whole.md) A replica votes at once after a restart only if it can prove that its disk is whole.
+12. [1480](1480-the-catalog-on-groups.md) The catalog lives on the same store as the tables.
+13. [1502](1502-agreement-as-an-age.md) How far the sites agree is an age by monotonic clocks, and a repair is a barrier that reads no table.
+14. [1840](1840-nodes-come-and-go.md) Nodes come and go by handing each replica to a named successor.
+15. [4280](4280-groups-go-by-the-size-of-the-disks.md) The number of groups goes by the size of the disks, so a dead node is rebuilt without a spare.
+16. [4000](4000-one-format-level-with-a-floor-on-the-nodes.md) The cluster has one format level, which only rises.
+
+**Copying**
+
+17. [1500](1500-a-fill-in-two-passes.md) A mirror is filled in pieces and verified, so a copy of hours outlives movers and nodes.
+18. [1501](1501-the-steps-on-groups.md) Each step of a move is one piece of work on replicas: a fill, a carry of later writes, a barrier or a purge.
+19. [1800](1800-a-fills-files-are-built-once.md) A fill's files are built once, at the source, and the target's replicas ingest them.
+20. [4400](4400-a-fill-is-read-back-through-the-database.md) One replica reads each filled row back through its database, and the other two check their files.
+21. [0400](0400-one-budget-on-each-node.md) Each node admits all of its background work by one budget.
+22. [4221](4221-servers-steer-the-budget-by-rests.md) Servers steer that budget by comparing requests' times beside the work with those in short rests.
+
+**Many moves**
+
+23. [0092](0092-a-batch-is-a-window-of-ordinary-moves.md) A batch is a stored plan, of which a mover orders a window of ordinary moves.
+24. [4240](4240-a-batch-shares-its-steps.md) The moves of a batch share their steps and their calls.
+25. [4341](4341-a-policy-is-a-timer.md) A policy is a timer that makes a plan, and its batches are its record.
+
+**What clients get**
+
+26. [0050](0050-one-thread-and-plain-netty.md) An API server is one thread on plain Netty.
+27. [0051](0051-overload.md) All that a request holds is bounded, and the excess gets `429`.
+28. [0053](0053-tokens-and-the-audit-record.md) Tokens are checked and revoked, and operators' calls recorded, without consensus.
+29. [0640](0640-all-tries-of-a-write-have-one-version.md) A client reserves a version, so that all tries of a write are one write.
+30. [1900](1900-rounds-take-turns-at-a-replica.md) A conditional write, a patch or an expiry is a round of Paxos on one key, within one site.
+31. [4060](4060-a-table-has-one-home.md) A table has one home, the only site that decides its conditions.
+32. [1881](1881-feeds-and-sealed-shards.md) A feed follows the replicas' logs.
+33. [4540](4540-a-backfill-below-every-write.md) A backfill loses to every other write, so a live table can be imported.
+
+**Buckets**
+
+34. [4320](4320-nodes-write-backups-to-a-bucket.md) Storage nodes write backups straight to a bucket.
+35. [4520](4520-an-archive-is-a-replica-whose-fill-lies-in-a-bucket.md) An archive is a replica whose filled rows lie in a bucket, and whose later writes lie on its disk.
+
+**How it is checked**
+
+36. [0004](0004-one-ledger-port.md) One thread runs the protocol, behind a few ports.
+37. [0070](0070-a-simulator-of-the-real-code.md) The simulator therefore runs the production code, and not a model.
+38. [0072](0072-checks-that-can-fail.md) Each safeguard has a story that breaks a promise without it.
+39. [0080](0080-a-checker-that-needs-no-search.md) A checker that shares no code with the product judges real histories, by versions and with no search.
+40. [4161](4161-the-benchmarks-of-moves-count-in-turns.md) Benchmarks of moves count in turns of work and hold, so noise falls on both sides of a ratio.
+
+# All entries
+
+A file is not rewritten when the code changes. Most of those before 1400 are about Cassandra, which is gone, and those before 0305 mostly **use old names** for classes, modules and ideas. [0305](0305-layout-and-names.md) has the table of old and new ones.
 
 ## The design
 
@@ -1070,3 +1124,21 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [4561](4561-the-rig-and-the-cell-after-the-second-changes.md) The rig and the cell after the second changes to moves.
 - [4562](4562-the-tests-and-seeds-after-the-second-changes.md) The tests and new seeds after the second changes to moves.
 - [4580](4580-the-promises-checked-on-archives-backfills-and-feeds.md) The promises, checked on archives, backfills and feeds.
+- [4600](4600-what-harms-clients-on-the-rig.md) What harms clients on the rig.
+- [4620](4620-the-pace-on-machines-of-one-core.md) The pace on machines of one core.
+- [4621](4621-shared-machines-and-a-first-batch.md) Shared machines, and a first batch.
+- [4640](4640-small-moves-begin-in-cohorts.md) Small moves begin in cohorts.
+- [4641](4641-an-urgent-split-passes-a-batch.md) An urgent split passes a batch.
+- [4642](4642-etas-of-short-and-shared-moves.md) The ETAs of short and of shared moves.
+- [4660](4660-what-binds-a-request.md) What binds a request.
+- [4661](4661-beside-mongodb.md) A request's CPU beside MongoDB's.
+- [4680](4680-a-bucket-remembers-what-the-disks-do-not.md) A clone is told by marks that its catalog lacks.
+- [4681](4681-an-erasure-deletes-old-versions.md) An erasure deletes a bucket's old versions.
+- [4682](4682-where-a-restore-spends-its-time.md) Where a restore spends its time, and scenarios on an archive.
+- [4700](4700-the-last-failing-seeds.md) The last failing seeds, each with its cause.
+- [4720](4720-the-checks-that-this-release-had-not-had.md) The checks that this release had not had.
+- [4740](4740-a-trial-from-the-manual-alone.md) A trial of the clients, a migration and the tutorial, from the manual alone.
+- [4750](4750-a-review-of-the-last-changes.md) A review of the last changes.
+- [4760](4760-the-rig-at-the-release.md) The rig at the release.
+- [4770](4770-the-figures-on-one-machine.md) The figures on one machine.
+- [4780](4780-the-last-check-of-0-7-0.md) The last check of 0.7.0.

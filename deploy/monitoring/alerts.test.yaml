@@ -264,6 +264,15 @@ tests:
         eval_time: 10m
         exp_samples: [{labels: '{alertname="DecantArchiveUnreadable", site="a"}', value: 1}]
 
+  - name: a clone uses the bucket
+    interval: 1m
+    input_series:
+      - {series: 'decant_events_total{site="a", event="bucket-shared"}', values: 0+6x10}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="DecantBucketShared", site="a"}', value: 1}]
+
   - name: a row is corrupt
     interval: 1m
     input_series:

@@ -36,7 +36,12 @@ export interface Sealed extends PutOptions {
   body?: string;
 }
 
+const FIELDS = ["op", "table", "tableId", "key", "doc", "ifMatch", "ifAbsent", "ttlMs"];
+
 export function seal(op: Op): Sealed {
+  // No compiler checks plain JavaScript, where a misspelled condition would overwrite the document.
+  const unknown = Object.keys(op).find((name) => !FIELDS.includes(name));
+  if (unknown !== undefined) throw new TypeError(`there is no option ${unknown}`);
   return { ...op, body: op.op === "get" || op.op === "delete" ? undefined : encode(op.doc) };
 }
 

@@ -1,7 +1,6 @@
 // cluster: --sites 2 --nodes 1 --servers 1 --movers 1 --node-heap 384 --frugal
 // The promise: at a steady rate a fraction is within 0.2 of the share of the time, and from a quarter of the way on the ETA is within a factor of 1.5.
 // It times a move of one large prefix and a batch of small tables under a greatest rate, and then a large move without one. It needs quiet cores.
-// expected to fail: without a rate, the ETA of a move of seconds can be over twice too long.
 'use strict';
 const {east, sleep, must, range, say, fresh, noise, call, until, table, nameOf, write, promise, probe} = require('../lib');
 

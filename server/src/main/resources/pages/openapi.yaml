@@ -24,9 +24,24 @@ security: [{token: []}]
 tags:
   - {name: Documents, description: "Within a site, a write gets a greater version than any acknowledged or read there before it began, and reads never go back."}
   - {name: Feeds, description: "A feed reports the changed keys of every site, at least once and in no order. Only the servers of the site that made it know it."}
-  - {name: Tables, description: "A table has a placement and a shard count, and a move changes either."}
+  - name: Tables
+    description: |
+      A table has a placement and a shard count, and a move changes either.
+
+      Its home decides its conditions. Of racing creations with different homes one wins whole. A home that does not store the table decides at the replicas of the site that stores it for the home, its host, and answers `503` while it cannot reach them.
+      If the home or its host is retired, conditions get `503` until the next one has all that the remaining sites have. A call that names a home gets `409 format-level-too-low` until an upgrade from 0.6.0 has ended.
+
+      A deleted table is kept for its `retain`, or for the longest if several deletions raced. Time does not count in a site while the table cannot be read there. A deletion that lands too late to retain anything gets `404`.
   - {name: Moves, description: "A cancel and a rollback are moves too. From `expired` on, a move's state speaks of the old copy."}
-  - {name: Batches, description: "Plans, the batches of moves that they make, and the placements that tables move between."}
+  - name: Batches
+    description: |
+      Plans, the batches of moves that they make, and the placements that tables move between.
+
+      A plan counts bytes before compression, and no retained copy. Its time assumes 50 MB/s and 20 moves a second. Backups and moves are no use of a table, and with tens of thousands of tables a plan may see idleness some hours late.
+      A batch never lifts a pause that was made by hand, and stays `cancelling` until every site has stopped its moves.
+
+      If a table arrives while its placement is being removed, the removal is refused, and the placement stays closed until it is drained or added again.
+      A storage records its placement together with the ring, as in `hot-2@hot`. If one name is added on two rings at once, one of them gets it, and draining `NAME@RING` empties the other.
   - {name: Policies, description: "A policy makes a plan again and again, and applies it as an ordinary batch. None exists by default."}
   - {name: Repairs, description: "Sites converge unasked. A repair says when they have."}
   - {name: Backups, description: "Storage nodes write points to a bucket. A point has every write that its site acknowledged before it began, and is no snapshot. Backups need a token without a prefix."}
@@ -47,7 +62,7 @@ paths:
       x-role: reader
       parameters:
         - {name: If-None-Match, in: header, description: The ETags that the client has., schema: {type: string}}
-        - {name: atLeast, in: query, description: "Answer only once this site has that write of the key, or one that overrules it. Otherwise `503 not-yet`, or `410 version-forgotten` if waiting is of no use.", schema: {$ref: "#/components/schemas/Version"}}
+        - {name: atLeast, in: query, description: "Answer only once this site has that write of the key, or one that overrules it. Otherwise `503 not-yet`, or `410 version-forgotten` if the key is absent, and a site was retired or lost two disks between that write and a collection.", schema: {$ref: "#/components/schemas/Version"}}
         - {name: wait, in: query, description: "With `atLeast`: how long to wait for it, at most 30s.", schema: {type: string, default: 1s}}
       responses:
         "304":
@@ -68,7 +83,7 @@ paths:
         - $ref: "#/components/parameters/reservation"
         - $ref: "#/components/parameters/ifMatch"
         - {name: If-None-Match, in: header, description: Only if there is no such document., schema: {enum: ["*"]}}
-        - {name: ttl, in: query, description: "This site deletes the document after so long: never early, and normally within a minute after. A patch keeps the deadline, and a put replaces or removes it.", schema: {$ref: "#/components/schemas/Duration"}}
+        - {name: ttl, in: query, description: "This site deletes the document after so long: never early, and normally within a minute after. Time without a running mover does not count. A patch keeps the deadline, and a put replaces or removes it.", schema: {$ref: "#/components/schemas/Duration"}}
       requestBody:
         required: true
         description: One JSON object in UTF-8, of at most 1 MiB.
@@ -81,7 +96,11 @@ paths:
       tags: [Documents]
       operationId: patchDocument
       summary: Merge an object into a document (RFC 7396)
-      description: It never creates or revives a document. Untouched values keep their text. Patches from different sites are all kept, and of one top-level field the later.
+      description: |
+        It never creates or revives a document. Untouched values keep their text. Patches from different sites are all kept, and of one top-level field the later.
+
+        It gets `413` if the document would exceed 1 MiB, or 4 MiB together with its last put and the names of all fields removed since. Each patched field counts 20 bytes more. A put clears those names.
+        Each site checks its own copy, so patches that cross can together pass those limits. Such a document is served, exported, imported and restored as any other, the last two by an operator, and takes only patches that do not make it larger.
       x-role: writer
       parameters: [{$ref: "#/components/parameters/reservation"}, {$ref: "#/components/parameters/ifMatch"}]
       requestBody:
@@ -112,7 +131,16 @@ paths:
       tags: [Documents]
       operationId: reserveVersion
       summary: Reserve a version for one put, patch or delete, so that all its tries are one write
-      description: It changes nothing. The write begins with this call, so ask anew for each write.
+      description: |
+        It changes nothing. The write begins with this call, so ask anew for each write.
+
+        Without a `digest`, only a second conditional write or patch with the reservation gets `409 reservation-reused`. If either of two writes is plain, both take effect, each with a version of its own.
+        The digest of a plain put is what `printf 'put - - -\n{"stars": 5}' | sha256sum` prints.
+
+        After `409 not-home`, all tries with that reservation get the same answer, even if the refusing site has since become the home.
+
+        A write that got `503 write-pending` comes before its key's next condition or patch in that site, which builds on it. It can replace that one only if the site loses two disks of its catalog before it has landed.
+        After such a loss, a key's conditional writes and patches get `503` until each of its replicas, in every remaining site, has answered once or been replaced.
       x-role: writer
       parameters:
         - {name: digest, in: query, schema: {$ref: "#/components/schemas/WriteDigest"}}
@@ -141,7 +169,7 @@ paths:
         - {name: segment, in: query, description: "Which part, from 0.", schema: {type: integer, minimum: 0, default: 0}}
         - $ref: "#/components/parameters/tableId"
         - {name: exact, in: query, description: "Give each `doc` as a string that holds its text byte for byte, for a backup.", schema: {type: boolean, default: false}}
-        - {name: primaryOnly, in: query, description: "With `deleted`: do without a mirror that is dead, and without any write that only it still has.", schema: {type: boolean, default: false}}
+        - {name: primaryOnly, in: query, description: "With `deleted`: do without a mirror that is dead, and without any write that only it still has. A scan does so unasked, unless a site has been retired: then it gets `503` without this.", schema: {type: boolean, default: false}}
         - {name: deleted, in: query, description: "Scan a deleted table that is still retained: without `tableId`, the latest such. Takes an operator.", schema: {type: boolean, default: false}}
       responses:
         "200":
@@ -171,7 +199,7 @@ paths:
       x-role: reader
       parameters:
         - {name: oversize, in: query, description: "The body may have 32 MiB, to restore a row that several sites have patched. It takes an operator.", schema: {type: boolean, default: false}}
-        - {name: reserved, in: query, description: "Every put, patch and delete has a `reservation`.", schema: {type: boolean, default: false}}
+        - {name: reserved, in: query, description: "Every put, patch and delete has a `reservation`. If somebody has written a key since its reservations, a plain write of it can no longer follow a patch or a conditional write in the batch, and gets `412 reservation-overtaken`. So does a get that comes before it. After a patch or a conditional write that got a 5xx or `410`, the batch's later writes of that key get the same.", schema: {type: boolean, default: false}}
       requestBody:
         required: true
         content:
@@ -277,7 +305,13 @@ paths:
       tags: [Feeds]
       operationId: readFeed
       summary: Read changes that have not been acknowledged
-      description: Each comes with its key's state then, or a later one, so keep the greatest version. A token with a prefix gets, and acknowledges, only its own tables' changes. `410` once the logs no longer reach back to the feed.
+      description: |
+        Each comes with its key's state then, or a later one, so keep the greatest version. A token with a prefix gets, and acknowledges, only its own tables' changes.
+
+        A move or rollback repeats few writes, unless the feed is minutes behind or the old copy is given up before it was read. To that end, a segment may wait up to two minutes for the ack of another, and is not `caughtUp` meanwhile.
+        While a table cannot be read, its changes wait. Other tables wait too only behind more than 1,024 copies of such tables on the same replicas.
+
+        It gives `410` once the logs no longer reach back to the feed. That is also so if one of its tables has moved off a placement, and that placement's logs are lost before the feed has read up to the move: with their disks, or with the retired site whose replicas the feed read, unless the next site has them.
       x-role: reader
       parameters:
         - $ref: "#/components/parameters/limit"
@@ -414,7 +448,7 @@ paths:
       tags: [Tables]
       operationId: setTableHome
       summary: Give a home to a table whose home is `any`
-      description: The table shows it once no other site decides its conditions, and that site has all that they decided. That needs every site. Of racing calls for different sites one wins. A table that has been given another home gets `409`.
+      description: The table shows it once no other site decides its conditions, and that site has all that they decided. That needs every site. Of racing calls for different sites one wins, and conditions may get `503` until then. A call that lands after the table has shown a rival's home can still win, and the home then changes once more, with the same care. A table that has been given another home gets `409`.
       x-role: operator
       parameters:
         - {name: id, in: query, description: "With it, no other table of that name is touched.", schema: {$ref: "#/components/schemas/TableId"}}
@@ -2122,7 +2156,7 @@ components:
         - {const: headers-too-large, title: "431", description: The headers are over 8 KiB.}
         - {const: corrupt-document, title: "500", description: A stored document does not match its checksum. Put or delete that key.}
         - {const: internal-error, title: "500", description: A bug. The server's log has it under the request's id.}
-        - {const: unavailable, title: "503", description: Storage or the catalog did not answer in time. A write may still take effect, so send it again with its reservation.}
+        - {const: unavailable, title: "503", description: "Storage or the catalog did not answer in time. A write may still take effect, so send it again with its reservation."}
         - {const: restoring, title: "503", description: "The table is being restored, or its restore has failed."}
         - {const: unknown-bucket, title: "400", description: "The topology names no such bucket."}
         - {const: invalid-backup, title: "400", description: "No backup can have that name."}

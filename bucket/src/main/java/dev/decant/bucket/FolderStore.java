@@ -132,6 +132,17 @@ record FolderStore(Path root) implements ObjectStore {
         }
     }
 
+    @Override
+    public boolean hasOldVersions(String folder) throws IOException {
+        requireRoot();
+        return false;
+    }
+
+    @Override
+    public void deleteOldVersions(String folder) throws IOException {
+        requireRoot();
+    }
+
     private void requireRoot() throws IOException {
         if (!Files.isDirectory(root)) {
             throw new IOException("the folder " + root + " is not there");

@@ -19,4 +19,8 @@ interface ObjectStore {
     List<Bucket.Entry> list(String folder) throws IOException;
 
     void delete(String name) throws IOException;
+
+    boolean hasOldVersions(String folder) throws IOException;
+
+    void deleteOldVersions(String folder) throws IOException;
 }

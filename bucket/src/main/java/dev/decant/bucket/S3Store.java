@@ -10,8 +10,10 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -26,8 +28,11 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3Configuration;
+import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
@@ -37,6 +42,15 @@ import software.amazon.awssdk.services.s3.presigner.S3Presigner;
  */
 final class S3Store implements ObjectStore {
     private static final int RANGE_NOT_SATISFIABLE = 416;
+    private static final String NO_OBJECT = "no-object";
+
+    /** The id of a version that was put without versioning. */
+    private static final String UNVERSIONED = "null";
+
+    private record Version(String key, String id) {}
+
+    /** @param markers they have no bytes, and stand for deletions */
+    private record Versions(List<Version> old, List<Version> markers) {}
 
     static {
         // By default the JDK keeps five connections to a host, and an archive's other reads would each open a new one.
@@ -164,6 +178,72 @@ final class S3Store implements ObjectStore {
     @Override
     public void delete(String name) throws IOException {
         call(() -> client.deleteObject(delete -> delete.bucket(config.bucket()).key(name)));
+    }
+
+    @Override
+    public boolean hasOldVersions(String folder) throws IOException {
+        Optional<Boolean> listed = call(() -> {
+            try {
+                return Optional.of(!versionsIn(folder).old.isEmpty());
+            } catch (S3Exception e) {
+                if (e.statusCode() < HttpURLConnection.HTTP_INTERNAL_ERROR
+                        || e.statusCode() == HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
+                    return Optional.empty();
+                }
+                throw e;
+            }
+        });
+        if (listed.isEmpty() && hasEverKeptVersions(folder)) {
+            throw new IOException("it has versioning, and refuses to list the old versions that it keeps");
+        }
+        return listed.orElse(false);
+    }
+
+    /**
+     * For keys without the right to list versions, and stores without that call. Once a bucket has had versioning, it answers every
+     * deletion with a marker, also if there is no such object.
+     */
+    private boolean hasEverKeptVersions(String folder) throws IOException {
+        DeleteObjectResponse answer = call(() ->
+                client.deleteObject(delete -> delete.bucket(config.bucket()).key(folder + NO_OBJECT)));
+        return Boolean.TRUE.equals(answer.deleteMarker()) || answer.versionId() != null;
+    }
+
+    /** The markers go last, or the versions that they hide would be objects again. */
+    @Override
+    public void deleteOldVersions(String folder) throws IOException {
+        Versions versions = call(() -> versionsIn(folder));
+        for (List<Version> some : List.of(versions.old, versions.markers)) {
+            for (Version version : some) {
+                call(() -> client.deleteObject(delete ->
+                        delete.bucket(config.bucket()).key(version.key).versionId(version.id)));
+            }
+        }
+    }
+
+    /** SeaweedFS calls what was put before versioning began the latest version, also beside a later one. */
+    private Versions versionsIn(String folder) {
+        List<ObjectVersion> stored = new ArrayList<>();
+        List<Version> markers = new ArrayList<>();
+        Set<String> replaced = new HashSet<>();
+        for (ListObjectVersionsResponse page : client.listObjectVersionsPaginator(
+                list -> list.bucket(config.bucket()).prefix(folder))) {
+            stored.addAll(page.versions());
+            page.versions().stream()
+                    .filter(it -> Boolean.TRUE.equals(it.isLatest()) && !UNVERSIONED.equals(it.versionId()))
+                    .forEach(it -> replaced.add(it.key()));
+            page.deleteMarkers().stream()
+                    .filter(it -> Boolean.TRUE.equals(it.isLatest()))
+                    .forEach(it -> replaced.add(it.key()));
+            page.deleteMarkers().forEach(it -> markers.add(new Version(it.key(), it.versionId())));
+        }
+        return new Versions(
+                stored.stream()
+                        .filter(it -> Boolean.FALSE.equals(it.isLatest())
+                                || (UNVERSIONED.equals(it.versionId()) && replaced.contains(it.key())))
+                        .map(it -> new Version(it.key(), it.versionId()))
+                        .toList(),
+                markers);
     }
 
     /** A store's own words may repeat the request's key, so only its code is passed on. */

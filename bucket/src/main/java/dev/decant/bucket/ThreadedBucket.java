@@ -101,6 +101,20 @@ final class ThreadedBucket implements Bucket {
                 .thenAccept(deleted -> {});
     }
 
+    @Override
+    public CompletableFuture<Boolean> hasOldVersions(String folder) {
+        return call(folder, store -> store.hasOldVersions(folder));
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteOldVersions(String folder) {
+        return call(folder, store -> {
+                    store.deleteOldVersions(folder);
+                    return folder;
+                })
+                .thenAccept(deleted -> {});
+    }
+
     private synchronized ObjectStore store() {
         if (opened == null) {
             opened = opener.get();

@@ -5,7 +5,7 @@ final class BudgetRule {
     /** Moves and compaction must end, however busy the node is. */
     private static final double LEAST_SHARE = 0.05;
 
-    /** Also on a machine of one or two cores, where that share would move less than 1 MB a second. */
+    /** Also on two cores, where that share would be less. */
     private static final double LEAST_CORES = 0.15;
 
     /**
@@ -14,8 +14,19 @@ final class BudgetRule {
      */
     private static final double SAFE_PART_OF_IDLE = 0.2;
 
-    /** More than this was not measured, and a large machine has only one disk too. */
-    private static final double MOST_SAFE_CORES = 0.6;
+    /** A machine of several cores keeps this part of them, once a whole idle one is set aside for requests. Journal 4600. */
+    private static final double SAFE_PART_OF_FURTHER_IDLE = 0.4;
+
+    /** With 0.8, writes were just over the limit in one run of two. And a large machine has only one disk too. */
+    private static final double MOST_SAFE_CORES = 0.7;
+
+    /**
+     * On a machine of its own with several cores, advice raises the share no further. Noise steers some site higher too, whose
+     * clients then suffer while its batch waits for the other sites. Journal 4600.
+     */
+    private static final double MOST_ADVISED_SHARE = 0.25;
+
+    private static final int SEVERAL_CORES = 3;
 
     /**
      * Where requests take this much of the machine, background work gets half of what they leave. Beyond it, twice the
@@ -26,6 +37,12 @@ final class BudgetRule {
     /** The same for a node that was sized for only a part of its machine. Its neighbours' work uses the same disk and caches. */
     private static final double FEW_REQUESTS_IF_SHARED = 0.011;
 
+    /**
+     * The same for a single core, on which a request waits for all that is done. Mirrors, steps and the network there take twice as much
+     * again as the work that is paid for. Journal 4620.
+     */
+    private static final double FEW_REQUESTS_ON_ONE_CORE = 0.025;
+
     private BudgetRule() {}
 
     /**
@@ -33,9 +50,23 @@ final class BudgetRule {
      * @param part what servers' {@link Steering} advises
      */
     static double share(int cores, boolean sharesMachine, double taken, double part) {
-        double few = sharesMachine ? FEW_REQUESTS_IF_SHARED : FEW_REQUESTS;
-        double safe = sharesMachine ? 0 : Math.min(MOST_SAFE_CORES / cores, SAFE_PART_OF_IDLE * (1 - taken));
-        double least = Math.max(safe, Math.max(LEAST_SHARE, LEAST_CORES / cores));
-        return Math.max(least, (1 - taken) * Math.min(1, part * few / (few + taken)));
+        if (cores == 1) {
+            // Its queues outlast a rest, so rests look no better than work, and advice to go faster means nothing.
+            return Math.max(LEAST_SHARE, Math.min(1, part) * unadvised(FEW_REQUESTS_ON_ONE_CORE, taken));
+        }
+        double floor = Math.max(LEAST_SHARE, LEAST_CORES / cores);
+        double least = sharesMachine ? floor : Math.max(floor, safeCores(cores * (1 - taken)) / cores);
+        double unadvised = unadvised(sharesMachine ? FEW_REQUESTS_IF_SHARED : FEW_REQUESTS, taken);
+        double most = sharesMachine || cores < SEVERAL_CORES ? 1 : Math.max(unadvised, MOST_ADVISED_SHARE);
+        return Math.max(least, Math.min(Math.min(most, 1 - taken), part * unadvised));
+    }
+
+    private static double unadvised(double few, double taken) {
+        return (1 - taken) * few / (few + taken);
+    }
+
+    private static double safeCores(double idleCores) {
+        return Math.min(
+                MOST_SAFE_CORES, Math.max(SAFE_PART_OF_IDLE * idleCores, SAFE_PART_OF_FURTHER_IDLE * (idleCores - 1)));
     }
 }

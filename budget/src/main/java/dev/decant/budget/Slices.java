@@ -2,6 +2,7 @@ package dev.decant.budget;
 
 import dev.decant.protocol.port.WorkPriority;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,19 +24,26 @@ public final class Slices {
     /** Each wait for the budget costs some 20 µs of CPU. */
     private static final long SLICE_NANOS = 1_000_000;
 
-    /** A piece holds a snapshot, and closing its database waits for it. So one that has taken this long waits no more, and pays at its end. */
-    private static final long LONGEST_SLICED_NANOS = Duration.ofMillis(900).toNanos();
+    /**
+     * A piece holds a snapshot, and a join may wait for it. So one that has taken this long waits no more, and pays at its end. Under
+     * the least budgets a large piece takes seconds, and what is left of it then comes in one burst. Journal 4620.
+     */
+    private static final long LONGEST_SLICED_NANOS = Duration.ofSeconds(4).toNanos();
 
     private static final ThreadLocal<@Nullable Slices> CURRENT = new ThreadLocal<>();
 
     private final WorkBudget budget;
     private final LongSupplier costSoFar;
+    private final Runnable between;
+    private final BooleanSupplier isStarved;
     private final long slicedUntil;
     private long sliceBegan = System.nanoTime();
     private long yieldedAt = sliceBegan;
     private long paidNanos;
 
-    private Slices(WorkBudget budget, LongSupplier costSoFar) {
+    private Slices(WorkBudget budget, LongSupplier costSoFar, Runnable between, BooleanSupplier isStarved) {
+        this.isStarved = isStarved;
+        this.between = between;
         this.budget = budget;
         this.costSoFar = costSoFar;
         this.slicedUntil = sliceBegan + LONGEST_SLICED_NANOS;
@@ -45,9 +53,18 @@ public final class Slices {
      * Runs the piece on this thread, and gives how much of its cost the slices have paid.
      *
      * @param costSoFar in nanoseconds of the budget
+     * @param between is run before each further slice
+     * @param isStarved whether other programs fill the cores. Each would take an offered core for a whole turn, and leave the piece a
+     *     hundredth of it. Journal 4720
      */
-    public static long run(WorkBudget budget, WorkPriority priority, LongSupplier costSoFar, Runnable piece) {
-        Slices slices = new Slices(budget, costSoFar);
+    public static long run(
+            WorkBudget budget,
+            WorkPriority priority,
+            LongSupplier costSoFar,
+            Runnable between,
+            BooleanSupplier isStarved,
+            Runnable piece) {
+        Slices slices = new Slices(budget, costSoFar, between, isStarved);
         CURRENT.set(priority.canWait() ? slices : null);
         try {
             piece.run();
@@ -78,13 +95,16 @@ public final class Slices {
     private void endIfDue() {
         long now = System.nanoTime();
         if (now - yieldedAt >= YIELD_EVERY_NANOS) {
-            Thread.yield();
+            if (!isStarved.getAsBoolean()) {
+                Thread.yield();
+            }
             yieldedAt = System.nanoTime();
         }
         if (now - sliceBegan >= SLICE_NANOS && slicedUntil - sliceBegan > 0) {
             long cost = costSoFar.getAsLong() - paidNanos;
             paidNanos += cost;
             budget.payForSlice(cost, slicedUntil);
+            between.run();
             sliceBegan = System.nanoTime();
         }
     }

@@ -126,6 +126,17 @@ class UsageTest {
     }
 
     @Test
+    void allExamplesAreAligned() {
+        assertThat(operatorsNouns()
+                        .flatMap(noun -> Arrays.stream(
+                                noun.getCommandSpec().usageMessage().footer()))
+                        .flatMap(String::lines)
+                        .filter(it -> it.strip().startsWith("decant ")))
+                .isNotEmpty()
+                .allMatch(it -> it.startsWith("  decant "));
+    }
+
+    @Test
     void onlyTheNamedNounIsBuilt() {
         assertThat(Decant.commandLine("doc", "get").getSubcommands()).containsOnlyKeys("doc");
         assertThat(Run.of("help", "doc").exits(ExitCode.OK).out()).contains("decant doc get");

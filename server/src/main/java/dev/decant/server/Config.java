@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * The configuration file of an API server or a mover. docs/deploy.md describes each field.
+ * The configuration file of an API server or a mover. server/README.md describes each field.
  *
  * @param advertise where this site's other processes reach this one, if not at the host that it listens on
  * @param notice how long it goes on serving after SIGTERM, while it says that it is not ready

@@ -2,7 +2,6 @@ package dev.decant.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
@@ -301,7 +300,6 @@ class ArchiveTest {
         expectAllDocuments();
     }
 
-    /** Expected to fail: like moves off a dead ring, they keep their places in the mover's queue. */
     @Test
     void movesThatWaitForTheBucketHoldUpNoOther() {
         List<String> others = IntStream.range(0, 6).mapToObj(it -> "other" + it).toList();
@@ -324,9 +322,7 @@ class ArchiveTest {
                 .moveId();
         world.runFor(Duration.ofSeconds(30));
 
-        assumeThat(status(move).step())
-                .as("expected to fail: it is still queued")
-                .isEqualTo(Step.PURGED);
+        assertThat(status(move).step()).isEqualTo(Step.PURGED);
     }
 
     private static MoveRequest to(String placement, int shards) {
@@ -446,6 +442,43 @@ class ArchiveTest {
         await(() -> status(move).erasure() == MoveStatus.Erasure.DONE);
         assertThat(bucket.archived()).isNotEmpty().doesNotContainAnyElementsOf(before);
         expectAllDocuments();
+    }
+
+    @Test
+    void anErasureWaitsForOldVersionsAlsoOfACopyThatWasPurgedLongAgo() {
+        move("cold");
+        List<String> before = bucket.archived();
+        bucket.keepVersions(true);
+        bucket.lockVersions(true);
+        move("hot");
+        await(() -> bucket.archived().isEmpty());
+        bucket.keepVersions(false);
+        ask(0, role -> role.documents().delete(TABLE, Key.of("k2")));
+        world.runFor(Duration.ofSeconds(15));
+
+        String move = begin("hot", Duration.ZERO, Optional.of(Duration.ofSeconds(1)));
+        await(() -> status(move).step() == Step.PURGED);
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(bucket.versions()).containsAll(before);
+        assertThat(status(move).erasure()).isEqualTo(MoveStatus.Erasure.PENDING);
+        assertThat(status(move).waitingFor().orElseThrow()).contains("old versions");
+        bucket.lockVersions(false);
+        await(() -> status(move).erasure() == MoveStatus.Erasure.DONE);
+        assertThat(bucket.versions()).doesNotContainAnyElementsOf(before);
+    }
+
+    @Test
+    void neitherAPurgeNorTheMarksLeaveVersionsForGood() {
+        bucket.keepVersions(true);
+        move("cold");
+        move("hot");
+
+        world.runFor(Duration.ofMinutes(6));
+
+        assertThat(bucket.versions())
+                .noneMatch(it -> it.startsWith(SimulatedBucket.ARCHIVES))
+                .hasSizeLessThan(60);
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.decant.operations.feeds.Feed;
 import dev.decant.operations.feeds.FeedPage;
 import dev.decant.operations.feeds.FeedQuery;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.rounds.Change;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.nodes.SimulatedNetwork;
@@ -122,6 +123,17 @@ class FeedRepeatsTest extends FeedSite {
         world.runFor(ofMinutes(3));
 
         assertThat(world.await(pageOf(feed, waiting)).changes()).hasSize(1);
+    }
+
+    /** A simulated disk fails the run if one step loads more than two pages. */
+    @Test
+    void theTwinsOfTheLargestRowsAreSoughtAPageAtATime() {
+        Feed feed = feedOf("hot");
+        move("hot", "cold", HELD);
+        world.runFor(ofMinutes(1));
+        IntStream.range(0, 12).forEach(it -> put("hot", "k" + it, Change.DOCUMENT_BYTES - 8));
+
+        assertThat(new TreeSet<>(consume(feed, 40))).hasSize(12);
     }
 
     /** Each round writes new keys and one busy key, which always has a later entry than the one in question. */

@@ -52,6 +52,20 @@ class MoveCostTest {
     }
 
     @Test
+    void andBesideBusyClientsAtSevenMovesASecond() {
+        deploy(3, 2, 1);
+        for (String ring : List.of(Backend.CATALOG, "hot", "cold")) {
+            world.nodes().nodesOf(ring, 0).forEach(it -> it.showLoad(30, 8));
+        }
+        world.runFor(ofSeconds(10));
+        calls.clear();
+
+        moveAll();
+
+        assertThat(allCalls() / TABLES).as("calls: %s", calls).isLessThanOrEqualTo(47);
+    }
+
+    @Test
     void aMoveOfFourShardsInAWideSiteWithManyServers() {
         deploy(18, 40, 4);
 

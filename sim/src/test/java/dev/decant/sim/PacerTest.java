@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.mover.pacing.Chunk;
-import dev.decant.mover.pacing.EvenStarts;
+import dev.decant.mover.pacing.CohortStarts;
 import dev.decant.mover.pacing.Pacer;
 import dev.decant.mover.pacing.Precedence;
 import dev.decant.protocol.port.Ports;
@@ -122,24 +122,37 @@ class PacerTest {
     }
 
     @Test
-    void aFewStartAtOnceAndTheRestEvenly() {
+    void aFewStartAtOnceAndTheRestInCohortsAtTheSameRate() {
+        List<Long> millis = startsAtTwoASecond(false);
+
+        assertThat(millis.subList(0, 8)).containsOnly(0L);
+        assertThat(millis.subList(8, 18)).allMatch(it -> Math.abs(it - 5_000) <= 50);
+        assertThat(millis.subList(18, 28)).allMatch(it -> Math.abs(it - 10_000) <= 50);
+    }
+
+    @Test
+    void anUrgentMoveWaitsForNoCohort() {
+        List<Long> millis = startsAtTwoASecond(true);
+
+        assertThat(millis.get(8)).isBetween(500L, 1_050L);
+        assertThat(millis.get(27)).isBetween(9_950L, 10_550L);
+    }
+
+    private List<Long> startsAtTwoASecond(boolean isUrgent) {
         List<Long> millis = new ArrayList<>();
         long began = ports.loop().nanos();
         var queue = new Object() {
-            final EvenStarts starts = new EvenStarts(ports.loop(), () -> Duration.ofMillis(100), this::refill);
+            final CohortStarts starts = new CohortStarts(ports.loop(), () -> Duration.ofMillis(500), this::refill);
 
             void refill() {
-                while (millis.size() < 58 && starts.tryStart()) {
+                while (millis.size() < 28 && starts.tryStart(isUrgent)) {
                     millis.add((ports.loop().nanos() - began) / 1_000_000);
                 }
             }
         };
         queue.refill();
-        assertThat(millis).hasSize(8);
-
-        world.runFor(Duration.ofSeconds(6));
-        assertThat(millis.get(32)).isBetween(2_450L, 2_550L);
-        assertThat(millis.get(57)).isBetween(4_950L, 5_050L);
+        world.runFor(Duration.ofSeconds(11));
+        return millis;
     }
 
     private Pacer pacer(long least, long most) {

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** A backup on disk: parts of tables, each named by its checksum, and a manifest that lists them. See docs/runbook.md. */
+/** A backup on disk: parts of tables, each named by its checksum, and a manifest that lists them. See docs/backups.md. */
 final class BackupFolder {
     private static final int FORMAT = 1;
 

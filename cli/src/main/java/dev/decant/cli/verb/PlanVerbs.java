@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
                 Examples:
                   decant plan archive --idle 30d > archive.plan
                   decant plan warm --prefix reviews: --max-bytes 1TB > warm.plan
-          decant plan drain hot --to cold > drain.plan
+                  decant plan drain hot --to cold > drain.plan
                   decant apply drain.plan""")
 public final class PlanVerbs {
     @Command(description = "Even out the placements' disks.")

@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
         Examples:
           decant site list
           decant site add eu-north --nodes founding.json --wait
-                  decant site retire ap-south --dry-run""")
+          decant site retire ap-south --dry-run""")
 public final class SiteVerbs {
     private static final String JOINING = "joining";
 

@@ -33,10 +33,10 @@ import picocli.CommandLine.Parameters;
                 Examples:
                   decant table create reviews --placement hot --shards 16
                   decant table list reviews:
-          decant table list --sort size --node us-east-hot-1
-          decant table pin reviews
+                  decant table list --sort size --node us-east-hot-1
+                  decant table pin reviews
                   decant table revert reviews --at 2027-01-05T09:00:00Z --dry-run
-          decant table delete reviews --retain 7d""",
+                  decant table delete reviews --retain 7d""",
         subcommands = {TableRestoreVerb.class, TableRevertVerb.class})
 public final class TableVerbs {
     static final String HOME =

@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
                 Examples:
                   decant top
                   decant top tokens --by bytes
-          decant top keys reviews""")
+                  decant top keys reviews""")
 public final class TopVerb implements Runnable {
     enum Kind {
         TABLES,

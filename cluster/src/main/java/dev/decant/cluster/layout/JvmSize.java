@@ -14,10 +14,10 @@ import java.util.List;
  * @param cacheMiB a node's memory outside the heap; zero for as much as the heap
  */
 public record JvmSize(int heapMiB, int cores, boolean frugal, int cacheMiB) {
-    /** A request wakes a loop whose pages the processor has mostly forgotten. Journal 2300. */
+    /** A request wakes a loop whose pages the processor has mostly forgotten. Journals 2300 and 4660. */
     private static final String HUGE_PAGES = "-XX:+UseTransparentHugePages";
-    /** A node with a smaller heap does without them, as they cost it some 20 MB. */
-    private static final int LARGE_HEAP_MIB = 4096;
+    /** A node with a smaller heap does without them, as they cost it some 25 MB. */
+    private static final int LEAST_HEAP_FOR_HUGE_PAGES_MIB = 512;
 
     private static final List<String> FRUGAL = List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
     /** What outlives one collection is mostly in a cache, and would else be copied in fourteen more pauses. */
@@ -71,7 +71,7 @@ public record JvmSize(int heapMiB, int cores, boolean frugal, int cacheMiB) {
         options.addAll(List.of("-XX:MinHeapFreeRatio=85", "-XX:MaxHeapFreeRatio=100"));
         // An idle node asks for a collection, to give its heap back.
         options.add("-XX:+ExplicitGCInvokesConcurrent");
-        if (heapMiB >= LARGE_HEAP_MIB) {
+        if (!frugal && heapMiB >= LEAST_HEAP_FOR_HUGE_PAGES_MIB) {
             options.add(HUGE_PAGES);
         }
         return options;

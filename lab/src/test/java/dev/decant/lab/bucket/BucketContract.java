@@ -88,6 +88,16 @@ abstract class BucketContract {
     }
 
     @Test
+    void withoutVersioningThereAreNoOldVersionsAndDeletingThemHarmsNoObject() {
+        Stream.of("a", "a", "b").forEach(it -> await(bucket().put(folder + it, bytes(3))));
+        await(bucket().delete(folder + "b"));
+
+        assertThat(await(bucket().hasOldVersions(folder))).isFalse();
+        await(bucket().deleteOldVersions(folder));
+        assertThat(await(bucket().list(folder))).containsExactly(new Entry("a", 3));
+    }
+
+    @Test
     void aListHasWhatLiesDirectlyInTheFolder() {
         Stream.of("b", "a/x", "a/y/z", "c").forEach(it -> await(bucket().put(folder + it, bytes(3))));
         await(bucket().put(folder.replace("/", "x/") + "beside", bytes(3)));
@@ -118,6 +128,7 @@ abstract class BucketContract {
                         () -> bucket.get(folder + "a", 0, 1),
                         () -> bucket.put(folder + "a", bytes(1)),
                         () -> bucket.list(folder),
+                        () -> bucket.hasOldVersions(folder),
                         () -> bucket.delete(folder + "a"))
                 .forEach(call -> assertThatThrownBy(() -> await(call.get()))
                         .cause()

@@ -124,7 +124,7 @@ public final class Pacer {
                 groups,
                 () -> awaitTurn(expectedBytes, rank.priority()).thenCompose(turn -> {
                     reckon(1, expectedBytes);
-                    WorkPriority now = rank.isOutranked() ? WorkPriority.OUTRANKED : priorityFor(expectedBytes);
+                    WorkPriority now = priorityFor(rank, expectedBytes);
                     return Async.call(() -> chunk.apply(now)).whenComplete((done, failure) -> {
                         long unexpected = (done == null ? 0 : done.bytes()) - expectedBytes;
                         if (failure == null) {
@@ -134,6 +134,18 @@ public final class Pacer {
                         reckon(-1, unexpected);
                     });
                 }));
+    }
+
+    /**
+     * The chunks that the nodes already had when an urgent move began keep their priority, and may be many seconds of work. So that
+     * move's own go first, as small pieces do. Journal 4641.
+     */
+    private WorkPriority priorityFor(Precedence.Rank rank, long bytes) {
+        if (rank.isOutranked()) {
+            return WorkPriority.OUTRANKED;
+        }
+        WorkPriority usual = priorityFor(bytes);
+        return usual == WorkPriority.MOVE && rank.outranks() ? WorkPriority.SMALL : usual;
     }
 
     /** For the work under way, and so many bytes more. */

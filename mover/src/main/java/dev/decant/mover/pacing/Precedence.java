@@ -33,12 +33,17 @@ public final class Precedence {
             return false;
         }
 
+        default boolean outranks() {
+            return false;
+        }
+
         default void noteProgress() {}
     }
 
     private final class Copying implements Rank {
         private final int priority;
         private long progressedAt = loop.nanos();
+        private boolean hasMetLower;
 
         Copying(int priority) {
             this.priority = priority;
@@ -52,6 +57,15 @@ public final class Precedence {
         @Override
         public boolean isOutranked() {
             return isHigher(ownHighest(), priority) || isHigher(membership.othersHighest(), priority);
+        }
+
+        /** For good, as those that it holds up get nowhere, and their movers then stop telling of them. */
+        @Override
+        public boolean outranks() {
+            hasMetLower = hasMetLower
+                    || own.stream().anyMatch(it -> it.priority < priority)
+                    || membership.othersHighest().filter(it -> it < priority).isPresent();
+            return hasMetLower;
         }
 
         @Override

@@ -13,8 +13,12 @@ public record SitePace(Limits limits, BackgroundControl control, IntSupplier mov
     /** Every server hears of every move, so with this many a move costs the catalog twice as much. */
     private static final double SERVERS_THAT_DOUBLE = 200;
 
-    /** In each second, among three nodes. The least budget then gives 2.5 a second, and the greatest 50. */
+    /** In each second, among three nodes. The least budget then gives 2 a second, and the greatest 50. */
     private static final double STARTS_FOR_A_PERCENT = 0.5;
+
+    /** Budgets that are steered lower than this start no fewer, or 5,000 moves would take over an hour. */
+    private static final double LEAST_PERCENT = 4;
+
     /** All that began during a hold would go on at once after it. */
     private static final int SLOWER_WHILE_HELD = 8;
 
@@ -43,10 +47,11 @@ public record SitePace(Limits limits, BackgroundControl control, IntSupplier mov
      */
     public Duration betweenStarts() {
         double byCatalog = (double) limits.betweenMoves().toNanos() * (1 + servers.getAsInt() / SERVERS_THAT_DOUBLE);
+        double leastPercent = control.limits().nodeSharePercent().isPresent() ? 1 : LEAST_PERCENT;
         // Moves spread over a larger site's nodes, but all of them meet at the three of the catalog.
         double byBudgets = 1e9
                 / (STARTS_FOR_A_PERCENT
-                        * Math.max(1, control.lowBudget())
+                        * Math.max(leastPercent, control.lowBudget())
                         * Math.sqrt(Math.max(1.0, (double) control.nodes().size() / Group.FULL_SEATS)));
         return Duration.ofNanos((long) (Math.max(byCatalog, byBudgets)
                 * busyness()

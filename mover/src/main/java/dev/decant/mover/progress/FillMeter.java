@@ -45,6 +45,7 @@ public final class FillMeter {
     private Supplier<Stream<Queued>> queue = Stream::empty;
     private BackgroundLimits limits = BackgroundLimits.NONE;
     private boolean isTicking;
+    private int helping;
     private long loaded;
     private long verified;
     private long workedAt;
@@ -81,6 +82,13 @@ public final class FillMeter {
                         .after(failure == null ? PERIOD : Duration.ZERO, () -> fills.remove(order.moveId(), fill)));
     }
 
+    /** Measures the speed of work on another mover's pass, which adds to the site's. */
+    public <T> CompletableFuture<T> whileHelping(Supplier<CompletableFuture<T>> work) {
+        helping++;
+        wake();
+        return Async.call(work).whenComplete((done, failure) -> helping--);
+    }
+
     public void sized(RangePass pass, long bytes) {
         fillOf(pass).ifPresent(it -> it.sized(bytes));
     }
@@ -93,7 +101,7 @@ public final class FillMeter {
         verified += pass.kind().loads() ? 0 : bytes;
         fillOf(pass).ifPresent(fill -> {
             fill.note(pass, slice, tally);
-            fill.worked(bytes * (pass.kind().loads() ? 1 : speed.weight()));
+            fill.worked(bytes * (pass.kind().loads() ? 1 : speed.weight()), advancedAt);
         });
     }
 
@@ -128,9 +136,10 @@ public final class FillMeter {
 
     private void tick() {
         shared.keySet().removeIf(pass -> fillOf(pass).isEmpty());
-        boolean hasWork = fills.values().stream().anyMatch(it -> !it.hasEnded());
+        boolean hasWork = helping > 0 || fills.values().stream().anyMatch(it -> !it.hasEnded());
         long now = ports.loop().nanos();
         if (fills.isEmpty()
+                && !hasWork
                 && loaded + verified == 0
                 && !(hasWorkedLately(now) && queue.get().findAny().isPresent())) {
             isTicking = false;
@@ -138,7 +147,8 @@ public final class FillMeter {
             return;
         }
         ports.loop().after(PERIOD, this::tick);
-        boolean isMoving = measureSpeed(now, hasWork);
+        // The owner's guess is for the whole site, so a helper adds none.
+        boolean isMoving = measureSpeed(now, hasWork) && !(isOnlyHelping() && speed.isGuessed());
         List<FillBoard.Entry> entries = new ArrayList<>();
         fills.forEach((move, fill) -> {
             if (fill.hasBegun()) {
@@ -184,13 +194,19 @@ public final class FillMeter {
                 && (hasWork || isWorking || queue.get().findAny().isPresent());
     }
 
+    private boolean isOnlyHelping() {
+        return fills.isEmpty() && queue.get().findAny().isEmpty();
+    }
+
     private boolean hasWorkedLately(long now) {
         return (now - workedAt) / 1e9 < patienceSeconds(settings.limits(), speed.cap());
     }
 
     private FillBoard.Entry reckon(String move, MeteredFill fill, double seconds) {
         FillMark before = fill.mark();
-        FillBoard.Entry entry = fill.reckon(seconds, speed.weight());
+        // An entry is half a period old when it is read. But under a greatest rate a chunk ends before it is paid for.
+        double unseen = speed.isCapped() ? 0 : fill.likelyWorkUntil(ports.loop().nanos() + PERIOD.toNanos() / 2);
+        FillBoard.Entry entry = fill.reckon(seconds, speed.weight(), unseen);
         // The site's confirmation follows a fill that has ended, and says more.
         if (!fill.mark().equals(before) && !(fill.hasEnded() && before.equals(FillMark.NONE))) {
             Async.detach(marks.write(move, settings.site(), fill.mark()));

@@ -9,7 +9,7 @@ import dev.decant.mover.pacing.RateShare;
 final class FillSpeed {
     private static final double USUAL_BYTES_PER_SECOND = 75e6;
     /** For a first move without a greatest rate. Most pieces are verified by the log, and no row is read. */
-    private static final double USUAL_WEIGHT = 0.1;
+    private static final double USUAL_WEIGHT = 0.02;
 
     private static final double GREATER_PART = 1.1;
 
@@ -57,6 +57,11 @@ final class FillSpeed {
         return Math.min(cap, loads.or(USUAL_BYTES_PER_SECOND));
     }
 
+    /** Whether neither a measure nor a greatest rate stands behind that figure. */
+    boolean isGuessed() {
+        return loads.or(0) == 0 && !isCapped();
+    }
+
     /** The work of verifying one byte. */
     double weight() {
         double leastByCap = workPerSecond() * RateShare.VERIFICATION / cap;
@@ -64,7 +69,7 @@ final class FillSpeed {
         return Math.max(leastByCap, workPerSecond() / verifications.or(workPerSecond() / guess));
     }
 
-    private boolean isCapped() {
+    boolean isCapped() {
         return workPerSecond() > cap / 2;
     }
 }

@@ -12,6 +12,9 @@ final class MeteredFill {
     /** A size is only an estimate, so a pass that has not ended always has this much left. */
     private static final double LEAST_LEFT = 0.02;
 
+    /** The part of the work left that chunks which have not ended may be thought to have done. */
+    private static final double MOST_UNSEEN = 0.5;
+
     /** A pass, by the tallies of its slices. */
     private static final class Slices {
         final Map<Integer, CopyTotals> tallies = new HashMap<>();
@@ -28,6 +31,7 @@ final class MeteredFill {
     private final RecentRate rate = new RecentRate();
     private long size;
     private double freshWork;
+    private long workedAt;
     private FillMark mark = FillMark.NONE;
 
     MeteredFill(Order order) {
@@ -44,7 +48,8 @@ final class MeteredFill {
         }
     }
 
-    void worked(double work) {
+    void worked(double work, long now) {
+        workedAt = now;
         freshWork += work;
     }
 
@@ -74,8 +79,12 @@ final class MeteredFill {
         return mark;
     }
 
-    /** The fresh work takes its share of what was left, so the fraction rises with all work, even if the estimate of the whole has changed. */
-    FillBoard.Entry reckon(double seconds, double weight) {
+    /**
+     * The fresh work takes its share of what was left, so the fraction rises with all work, even if the estimate of the whole has changed.
+     *
+     * @param unseen work that no chunk has shown yet. It shortens the forecast, but the fraction must not rest on a guess
+     */
+    FillBoard.Entry reckon(double seconds, double weight, double unseen) {
         double bytes = bytesInAll();
         double left = leftOf(load, bytes) + weight * leftOf(verification, bytes);
         double byFreshWork =
@@ -86,8 +95,17 @@ final class MeteredFill {
         rate.add(freshWork, seconds);
         freshWork = 0;
         return new FillBoard.Entry(
-                order.moveId(), order.terms().priority(), false, mark.fraction(), (long) Math.ceil(left), (long)
-                        rate.or(0));
+                order.moveId(),
+                order.terms().priority(),
+                false,
+                mark.fraction(),
+                (long) Math.ceil(left - Math.min(MOST_UNSEEN * left, unseen)),
+                (long) rate.or(0));
+    }
+
+    /** A chunk counts only at its end, and on busy nodes that is seconds after the last one's. */
+    double likelyWorkUntil(long nanos) {
+        return rate.or(0) * (nanos - workedAt) / 1e9;
     }
 
     /** Hashes are uniform, unless keys are ordered: one prefix, and so one hash, may then have most of the table. */

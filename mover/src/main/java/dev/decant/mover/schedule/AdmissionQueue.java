@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.decant.mover.capacity.DiskBudget;
 import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.Placement;
+import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
-import dev.decant.mover.pacing.EvenStarts;
+import dev.decant.mover.pacing.CohortStarts;
 import dev.decant.mover.pacing.Places;
 import dev.decant.mover.pacing.SitePace;
 import dev.decant.mover.progress.FillMeter;
@@ -60,7 +62,8 @@ final class AdmissionQueue {
             List<Storage.Run> runs,
             Set<Long> groups) {}
 
-    private record QueueKey(String ring, boolean large) {}
+    /** @param buckets those of the archives that its moves leave or enter. While one is away, those moves keep their places */
+    private record QueueKey(String ring, boolean large, List<String> buckets) {}
 
     private final class Lane {
         final NavigableSet<Ticket> queued = new TreeSet<>(Comparator.comparingInt(Ticket::priority)
@@ -135,10 +138,10 @@ final class AdmissionQueue {
 
     private final ProtocolLoop loop;
     private final Limits limits;
-
+    private final PlacementRegistry placements;
     private final StorageSizer sizer;
     private final SitePace pace;
-    private final EvenStarts starts;
+    private final CohortStarts starts;
     private final Consumer<String> wake;
     private final Map<String, Place> places = new HashMap<>();
     private final Map<QueueKey, Lane> lanes = new LinkedHashMap<>();
@@ -146,10 +149,10 @@ final class AdmissionQueue {
 
     AdmissionQueue(ProtocolLoop loop, Settings settings, StorageSizer sizer, SitePace pace, Consumer<String> wake) {
         this.pace = pace;
-        this.starts = new EvenStarts(loop, pace::betweenStarts, this::refillAll);
+        this.starts = new CohortStarts(loop, pace::betweenStarts, this::refillAll);
         this.loop = loop;
         this.limits = settings.limits();
-
+        this.placements = settings.placements();
         this.sizer = sizer;
         this.wake = wake;
     }
@@ -162,7 +165,7 @@ final class AdmissionQueue {
         return place(table, order).thenApply(this::lookForStalled).thenCompose(place -> {
             Lane lane = place.lane();
             if (!lane.underWay.taken().contains(place.ticket())
-                    && !(lane.room().test(place.ticket()) && mayStartIn(lane))) {
+                    && !(lane.room().test(place.ticket()) && mayStart(place.ticket(), lane))) {
                 lane.queued.add(place.ticket());
                 return CompletableFuture.completedFuture(false);
             }
@@ -204,8 +207,8 @@ final class AdmissionQueue {
         refill(lane);
     }
 
-    private boolean mayStartIn(Lane lane) {
-        boolean may = lane.isLarge || starts.tryStart();
+    private boolean mayStart(Ticket ticket, Lane lane) {
+        boolean may = lane.isLarge || starts.tryStart(ticket.priority() > 0);
         if (!may) {
             pace.noteWaitingStart();
         }
@@ -220,7 +223,7 @@ final class AdmissionQueue {
     }
 
     private void refill(Lane lane) {
-        for (Optional<Ticket> next = lane.next(); next.isPresent() && mayStartIn(lane); next = lane.next()) {
+        for (Optional<Ticket> next = lane.next(); next.isPresent() && mayStart(next.get(), lane); next = lane.next()) {
             letIn(new Place(next.get(), lane));
             wake.accept(next.get().table());
         }
@@ -273,10 +276,22 @@ final class AdmissionQueue {
         return places.containsKey(table) && places.get(table).ticket().moveId().equals(order.moveId());
     }
 
+    private List<String> bucketsOf(Order order) {
+        List<String> ends = Stream.concat(order.from().stream(), order.target().stream())
+                .map(Storage::placement)
+                .toList();
+        return placements.all().stream()
+                .filter(it -> it.isArchive() && ends.contains(it.name()))
+                .map(Placement::bucket)
+                .distinct()
+                .toList();
+    }
+
     private Place newPlace(String table, Order order, long bytes) {
         leave(table);
         String placement = order.target().orElseThrow().placement();
-        QueueKey queueKey = new QueueKey(PlacementName.parse(placement).ring(), bytes >= limits.largeTableBytes());
+        QueueKey queueKey = new QueueKey(
+                PlacementName.parse(placement).ring(), bytes >= limits.largeTableBytes(), bucketsOf(order));
         Lane lane = lanes.computeIfAbsent(
                 queueKey,
                 first -> new Lane(queueKey.large(), queueKey.large() ? pace::largeMovesAtOnce : limits::movesAtOnce));

@@ -9,6 +9,7 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.rounds.SiteCounts;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.backup.BackupCalls;
+import dev.decant.store.catalog.BucketMarks;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.port.Buckets;
 import dev.decant.store.transfer.Errands;
@@ -28,7 +29,8 @@ record BackupBench(
         Replicas replicas,
         Catalog catalog,
         BackupBoard board,
-        SiteCounts counts) {
+        SiteCounts counts,
+        BucketMarks marks) {
     BackupShelf shelf(String bucket) {
         return BackupShelf.in(buckets, bucket);
     }

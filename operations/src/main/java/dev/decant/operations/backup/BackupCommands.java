@@ -16,6 +16,7 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.store.catalog.BucketMarks;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.port.Buckets;
 import java.time.Duration;
@@ -52,6 +53,7 @@ public final class BackupCommands {
     private final Catalog catalog;
     private final TableCommands tables;
     private final BackupBoard board;
+    private final BucketMarks marks;
 
     /** A point's manifest has a line for each of its tables, so few are held at once. */
     private final ConcurrencyLimiter finding = new ConcurrencyLimiter(() -> 2);
@@ -65,6 +67,7 @@ public final class BackupCommands {
         this.catalog = catalog;
         this.tables = tables;
         this.board = new BackupBoard(ports, settings.limits());
+        this.marks = new BucketMarks(ports.loop(), ports.metadata(), store.limits());
     }
 
     private CompletableFuture<Void> admit(String bucket, String what) {
@@ -218,8 +221,17 @@ public final class BackupCommands {
 
     private CompletableFuture<PointFinder.Found> find(PointChoice choice, String what) {
         return admit(choice.bucket(), what)
-                .thenCompose(admitted ->
-                        finding.pass(new PointFinder(board, BackupShelf.in(buckets, choice.bucket()), choice)::find));
+                .thenCompose(admitted -> store.charters().get())
+                .thenCompose(charter -> {
+                    BackupShelf shelf = BackupShelf.in(buckets, choice.bucket());
+                    return finding.pass(new PointFinder(
+                            board,
+                            shelf,
+                            choice,
+                            charter.cluster(),
+                            () -> marks.find(shelf.bucket(), charter.cluster(), settings.site())
+                                    .thenApply(it -> it.objection().isPresent()))::find);
+                });
     }
 
     /** @param bucket if it is not the backup's own, or this cluster does not know the backup */

@@ -44,7 +44,7 @@ final class BackupPruner {
         this.outlivedBefore = bench.store().micros() - schedule.keep().toMillis() * 1000;
     }
 
-    /** It does nothing while a point is open. */
+    /** It does nothing while a point is open, or while a cluster on copies of these disks may need the same points. */
     CompletableFuture<Void> prune() {
         return bench.store().ballots().cluster().thenCompose(cluster -> {
             String folder = BackupShelf.chainsOf(schedule.name(), cluster.id());
@@ -59,7 +59,12 @@ final class BackupPruner {
                                 jobs.forEach(job -> job.source().ifPresent(it -> inUse.add(it.manifest())));
                                 return markHeads()
                                         .thenCompose(marked -> markPoints(cluster.id()))
-                                        .thenCompose(marked -> deletePoints())
+                                        .thenCompose(marked -> bench.marks()
+                                                .requireNoOther(
+                                                        shelf.bucket(),
+                                                        cluster.id(),
+                                                        bench.settings().site()))
+                                        .thenCompose(alone -> deletePoints())
                                         .thenCompose(deleted -> Async.forEach(
                                                 chains.stream()
                                                         .filter(Bucket.Entry::isFolder)

@@ -15,15 +15,55 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
-/** Finds the point that an operator means. The bucket alone is enough for that, but a point that the catalog shows is never passed over. */
-record PointFinder(BackupBoard board, BackupShelf shelf, PointChoice choice) {
+/**
+ * Finds the point that an operator means. The bucket alone is enough for that, but a point that the catalog shows is never passed over.
+ *
+ * @param isShared whether the bucket has the marks of another cluster with this one's id
+ */
+record PointFinder(
+        BackupBoard board,
+        BackupShelf shelf,
+        PointChoice choice,
+        long cluster,
+        Supplier<CompletableFuture<Boolean>> isShared) {
     /** How far back it looks for a table that the latest points lack. That is six weeks of hourly ones. */
     private static final int MOST_POINTS = 1000;
 
     record Found(BackupSource source, Optional<PointManifest.Entry> table) {}
 
     CompletableFuture<Found> find() {
+        return choose().thenCompose(found ->
+                (choice.point().isPresent() ? Async.done() : requireNoClones(pointOf(found))).thenApply(sure -> found));
+    }
+
+    /**
+     * A cluster on copies of these disks goes on with the backup under the same id, and a time must not mean one of its points. Yet a point
+     * that the catalog lacks may also be this cluster's last before it was restored from old disks, so it is not just passed over. Without
+     * a sign of either, the point's record is still on its way from another site.
+     */
+    private CompletableFuture<Void> requireNoClones(BackupShelf.Point point) {
+        if (point.cluster() != cluster) {
+            return Async.done();
+        }
+        return board.points(choice.backup(), point.id(), 1)
+                .thenCompose(from -> from.isEmpty()
+                        ? isShared.get()
+                        : completedFuture(!from.get(0).job().id().equals(point.id())))
+                .thenAccept(isInDoubt -> {
+                    if (isInDoubt) {
+                        throw new RequestRefused(
+                                RequestRefused.Kind.NOT_FOUND,
+                                "point-not-found",
+                                ("this cluster has no record of point %s, which a cluster on copies of its disks may have written:"
+                                                + " name the point that you mean by its id")
+                                        .formatted(point.id()));
+                    }
+                });
+    }
+
+    private CompletableFuture<Found> choose() {
         return board.points(choice.backup())
                 .thenCombine(shelf.points(choice.backup()), this::candidates)
                 .thenCompose(candidates -> {
@@ -39,10 +79,43 @@ record PointFinder(BackupBoard board, BackupShelf shelf, PointChoice choice) {
                                                         .map(id -> "with the id " + id + " that has ended")
                                                         .orElse("that ended before then")));
                     }
-                    return choice.table().isEmpty()
-                            ? completedFuture(new Found(sourceIn(candidates.get(0)), Optional.empty()))
-                            : firstWithTable(candidates.iterator());
+                    return firstFitting(candidates).thenCompose(latest -> {
+                        Found found = latest.orElseThrow(() -> new RequestRefused(
+                                RequestRefused.Kind.NOT_FOUND,
+                                "point-not-found",
+                                "no such point of backup %s has the table %s"
+                                        .formatted(choice.backup(), choice.table())));
+                        return requireNoneOfItsOwn(pointOf(found), candidates).thenApply(sure -> found);
+                    });
                 });
+    }
+
+    /** Another cluster with a backup of the same name may be for staging. It may also have stood in for this one, and have later writes. */
+    private CompletableFuture<Void> requireNoneOfItsOwn(BackupShelf.Point latest, List<BackupShelf.Point> candidates) {
+        if (latest.cluster() == cluster) {
+            return Async.done();
+        }
+        return firstFitting(candidates.stream()
+                        .filter(it -> it.cluster() == cluster)
+                        .toList())
+                .thenAccept(own -> own.ifPresent(it -> {
+                    throw new RequestRefused(
+                            RequestRefused.Kind.NOT_FOUND,
+                            "point-not-found",
+                            ("this cluster's last point by then is %s, but another cluster has written the later %s:"
+                                            + " name the point that you mean by its id")
+                                    .formatted(pointOf(it).id(), latest.id()));
+                }));
+    }
+
+    private static BackupShelf.Point pointOf(Found found) {
+        return BackupShelf.Point.named(found.source().manifest()).orElseThrow();
+    }
+
+    private CompletableFuture<Optional<Found>> firstFitting(List<BackupShelf.Point> candidates) {
+        return choice.table().isEmpty()
+                ? completedFuture(candidates.stream().findFirst().map(it -> new Found(sourceIn(it), Optional.empty())))
+                : firstWithTable(candidates.iterator());
     }
 
     /** The latest first. */
@@ -67,7 +140,7 @@ record PointFinder(BackupBoard board, BackupShelf shelf, PointChoice choice) {
         return new BackupSource(choice.bucket(), point.name(), choice.table());
     }
 
-    private CompletableFuture<Found> firstWithTable(Iterator<BackupShelf.Point> candidates) {
+    private CompletableFuture<Optional<Found>> firstWithTable(Iterator<BackupShelf.Point> candidates) {
         List<Found> found = new ArrayList<>();
         return Async.repeatWhile(() -> found.isEmpty() && candidates.hasNext(), () -> {
                     BackupShelf.Point point = candidates.next();
@@ -82,12 +155,6 @@ record PointFinder(BackupBoard board, BackupShelf shelf, PointChoice choice) {
                                         "backup-damaged",
                                         String.valueOf(damage.getMessage()))
                                 : failure))
-                .thenApply(looked -> found.stream()
-                        .findFirst()
-                        .orElseThrow(() -> new RequestRefused(
-                                RequestRefused.Kind.NOT_FOUND,
-                                "point-not-found",
-                                "no such point of backup %s has the table %s"
-                                        .formatted(choice.backup(), choice.table()))));
+                .thenApply(looked -> found.stream().findFirst());
     }
 }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Its fraction rises by the share of the remaining time that each round's work has taken off.
  */
 final class BatchForecast {
-    /** The steps that follow the last fill, and the rounds in which a driver sees and reports them. */
-    private static final double LAST_STEPS_SECONDS = 2.5;
+    /** The steps that follow the last fill, and the rounds in which a driver sees and reports them, less the age of a forecast when it is read. */
+    private static final double LAST_STEPS_SECONDS = 1.5;
 
     /** A batch that copies this fast keeps its small moves waiting, so their pace so far says little. */
     private static final double BUSY_BYTES_PER_SECOND = 20e6;

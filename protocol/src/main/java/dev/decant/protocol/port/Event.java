@@ -43,6 +43,8 @@ public enum Event {
     ARCHIVE_UNREADABLE,
     /** Those of an archive's purged shard. */
     OBJECTS_DELETED,
+    /** Another cluster of this id may be using the bucket that is the subject, so nothing is deleted there. */
+    BUCKET_SHARED,
     SUCCESSOR_NAMED,
     /** An operator's word admits it before it has joined. The subject is its replica. */
     SUCCESSOR_VOUCHED_FOR,

@@ -13,7 +13,10 @@ public enum WorkPriority implements Coded {
     REPAIR(4),
     /** Compacting, and giving back the space of purged storages. */
     COMPACTION(3),
-    /** A small piece of either of the next two. A small table has many in a row, and each would else wait for large ones. */
+    /**
+     * A small piece of either of the next two. A small table has many in a row, and each would else wait for large ones. Also
+     * any piece of an urgent move that has met lower ones.
+     */
     SMALL(8),
     /** Comparing a target that is full. The longer that waits, the more of clients' writes must be carried one by one. */
     VERIFY(7),

@@ -200,10 +200,12 @@ public record DocumentWrites(
     private CompletableFuture<Opened> open(String text, TableRef table, Key key, WriteRequest request) {
         byte[] bytes = bytesOf(text);
         return secrets.known()
-                .thenCompose(
-                        known -> signer(known, bytes, table, key).isPresent() ? completedFuture(known) : secrets.read())
-                .thenApply(known -> {
-                    byte[] secret = signer(known, bytes, table, key).orElseThrow(DocumentWrites::notReserved);
+                .thenCompose(known -> signer(known, bytes, table, key)
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> secrets.read()
+                                .thenApply(all ->
+                                        signer(all, bytes, table, key).orElseThrow(DocumentWrites::notReserved))))
+                .thenApply(secret -> {
                     ByteBuffer fields = ByteBuffer.wrap(bytes);
                     byte format = fields.get();
                     if (format != FORMAT && format != MARKED_FORMAT) {
@@ -250,9 +252,12 @@ public record DocumentWrites(
 
     private static Optional<byte[]> signer(List<byte[]> secrets, byte[] text, TableRef table, Key key) {
         byte[] given = Arrays.copyOfRange(text, FIELD_BYTES + markBytesOf(text), BYTES);
-        return secrets.stream()
-                .filter(secret -> MessageDigest.isEqual(given, signature(secret, text, table, key)))
-                .findFirst();
+        for (byte[] secret : secrets) {
+            if (MessageDigest.isEqual(given, signature(secret, text, table, key))) {
+                return Optional.of(secret);
+            }
+        }
+        return Optional.empty();
     }
 
     /**

@@ -8,7 +8,6 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.Locale;
-import java.util.regex.Pattern;
 
 /**
  * The SHA-256 by which a client names the one write that a reservation is for. It covers the line {@code OP IF-MATCH IF-NONE-MATCH TTL},
@@ -17,14 +16,24 @@ import java.util.regex.Pattern;
 public record WriteDigest(byte[] bytes) {
     static final String NAME = "digest";
 
-    private static final Pattern TEXT = Pattern.compile("[0-9a-f]{64}");
+    private static final int DIGITS = 64;
     private static final String ABSENT = "-";
 
     static WriteDigest parse(String text) {
-        if (!TEXT.matcher(text).matches()) {
+        if (text.length() != DIGITS || !isLowerHex(text)) {
             throw Problem.invalid("invalid-digest", "give the write's SHA-256 as 64 hexadecimal digits, in lower case");
         }
         return new WriteDigest(HexFormat.of().parseHex(text));
+    }
+
+    /** A pattern takes as long over these digits as SHA-256 over a document of 1 KB. */
+    private static boolean isLowerHex(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (!HexFormat.isHexDigit(text.charAt(i))) {
+                return false;
+            }
+        }
+        return text.equals(text.toLowerCase(Locale.ROOT));
     }
 
     public static WriteDigest of(WriteRequest write) {

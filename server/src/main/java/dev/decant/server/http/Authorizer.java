@@ -52,8 +52,11 @@ public record Authorizer(ProtocolLoop loop, String site, String server, Tokens t
     @Nullable
     String authorize(Grant grant, HttpExchange exchange) {
         Route route = exchange.route();
-        if (!exchange.head().headers().getAll(SITE_HEADER).stream().allMatch(site::equals)) {
-            throw new Problem(421, "wrong-site", "this server is in " + site + ": use a server of the site you named");
+        for (String named : exchange.head().headers().getAll(SITE_HEADER)) {
+            if (!named.equals(site)) {
+                throw new Problem(
+                        421, "wrong-site", "this server is in " + site + ": use a server of the site you named");
+            }
         }
         requireRole(grant, requireNonNull(route.role()));
         String table = exchange.parameter("table").orElse(null);

@@ -50,7 +50,7 @@ public final class StrangerRoom<C> {
     }
 
     public synchronized int size() {
-        return groups.stream().mapToInt(Strangers::size).sum();
+        return unknownWaiting.size() + knownWaiting.size() + unknownBegun.size() + knownBegun.size();
     }
 
     /** If there are more than {@code most}, takes out the one that is to be closed. */

@@ -27,6 +27,15 @@ class InputValidationTest {
     private static final TableRef TABLE = TableRef.of("t", 1);
     private static final Cursors CURSORS = new Cursors("docs of reviews");
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "00", "A", "g", " ", "\u0663"})
+    void aDigestHasSixtyFourDigitsInLowerCase(String end) {
+        String start = "0123456789abcdef".repeat(4).substring(1);
+
+        assertThat(WriteDigest.parse(start + "f").bytes()).hasSize(32);
+        assertThatThrownBy(() -> WriteDigest.parse(start + end)).isInstanceOf(Problem.class);
+    }
+
     @Test
     void aPlainRowThatAnImportHasTakenPastTheLimitCanBeRestored() {
         String document = "{" + " ".repeat(InputValidation.DOCUMENT_BYTES) + "}";

@@ -10,7 +10,8 @@ import java.util.TreeMap;
 
 /**
  * One client's request for a key, with all its tries and what they were told. A put's document is {@code {"id":N}}. A patch adds
- * {@code "pN"} to an object of its site's own, and sets {@code "last"}. So every document tells which writes made it.
+ * {@code "pN"} to an object of its site's own, and sets {@code "last"}. So every document tells which writes made it. It may
+ * also set a top-level field {@code "qN"} of its own, which no other patch replaces.
  */
 public final class KeyRequest {
     public enum Verb {
@@ -51,6 +52,7 @@ public final class KeyRequest {
     final int site;
     final Wish wish;
     final long began;
+    final boolean hasOwnField;
     long ended = Long.MAX_VALUE;
     Told told = Told.of(Status.UNKNOWN);
     Optional<DocumentVersion> version = Optional.empty();
@@ -64,11 +66,12 @@ public final class KeyRequest {
     /** The later answers that differ from the first, by when they came. */
     final SortedMap<Long, Told> others = new TreeMap<>();
 
-    KeyRequest(long id, int site, Wish wish, long beganNanos) {
+    KeyRequest(long id, int site, Wish wish, long beganNanos, boolean hasOwnField) {
         this.id = id;
         this.site = site;
         this.wish = wish;
         this.began = beganNanos;
+        this.hasOwnField = hasOwnField;
     }
 
     public Wish wish() {
@@ -84,7 +87,8 @@ public final class KeyRequest {
     public String text() {
         return switch (wish.verb) {
             case PUT, BACKFILL -> "{\"id\":" + id + "}";
-            case PATCH -> "{\"s%d\":{\"p%d\":1},\"last\":%d}".formatted(site, id, id);
+            case PATCH ->
+                "{\"s%d\":{\"p%d\":1},\"last\":%d%s}".formatted(site, id, id, hasOwnField ? ",\"q" + id + "\":1" : "");
             case GET, DELETE -> "";
         };
     }
@@ -117,7 +121,7 @@ public final class KeyRequest {
 
     /** As its client knew it just before then. */
     KeyRequest asOf(long nanos) {
-        KeyRequest earlier = new KeyRequest(id, site, wish, began);
+        KeyRequest earlier = new KeyRequest(id, site, wish, began, hasOwnField);
         earlier.hearPending(pendingRoot, pendingSince);
         if (ended < nanos) {
             earlier.hear(told, ended);

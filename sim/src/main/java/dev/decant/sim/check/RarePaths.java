@@ -20,6 +20,8 @@ public final class RarePaths {
             Event.OLD_FOLDER_KEPT,
             Event.ARCHIVE_UNREADABLE,
             Event.OBJECTS_DELETED,
+            // It takes a second cluster, which no seed or story has. ClonedClusterTest demands it.
+            Event.BUCKET_SHARED,
             Event.FILE_BUILT_AGAIN);
 
     private RarePaths() {}

@@ -1,5 +1,7 @@
 package dev.decant.sim.check;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.protocol.rounds.Condition;
 import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Version;
@@ -8,10 +10,12 @@ import dev.decant.sim.check.KeyRequest.Verb;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.regex.Pattern;
@@ -24,6 +28,7 @@ import java.util.stream.Stream;
 public final class RoundHistory {
     private static final Pattern BASE = Pattern.compile("^\\{\"id\":(\\d+)");
     private static final Pattern PATCH = Pattern.compile("\"p(\\d+)\":1");
+    private static final Pattern OWN_FIELD = Pattern.compile("\"q(\\d+)\":1");
     private static final Pattern LAST = Pattern.compile("\"last\":(\\d+)");
 
     private final String name;
@@ -38,7 +43,12 @@ public final class RoundHistory {
     }
 
     public KeyRequest begin(int site, KeyRequest.Wish wish, long nanos) {
-        all.add(new KeyRequest(all.size(), site, wish, nanos));
+        return begin(site, wish, nanos, false);
+    }
+
+    /** @param withOwnField whether a patch also sets a field that no other does */
+    KeyRequest begin(int site, KeyRequest.Wish wish, long nanos, boolean withOwnField) {
+        all.add(new KeyRequest(all.size(), site, wish, nanos, withOwnField && wish.verb() == Verb.PATCH));
         return all.get(all.size() - 1);
     }
 
@@ -147,6 +157,31 @@ public final class RoundHistory {
                                 patch,
                                 "it was applied again as %s",
                                 again));
+            }
+        }
+    }
+
+    /**
+     * A patch's own field, once a site has acknowledged or shown it, stays there until a put or a deletion. That holds whatever has become
+     * of the site that made it, and of any ballots. The versions cannot show this, as a site's later patch covers all its earlier ones.
+     */
+    void checkPatchesStay(IntToLongFunction untilNanos) {
+        List<KeyRequest> answered = all.stream()
+                .filter(it -> it.isOk() && it.ended < untilNanos.applyAsLong(it.site))
+                .toList();
+        Map<KeyRequest, Set<KeyRequest>> shown = new HashMap<>();
+        answered.forEach(it -> shown.put(it, new LinkedHashSet<>(it.hasOwnField ? List.of(it) : named(OWN_FIELD, it))));
+        for (KeyRequest read : answered.stream().filter(it -> it.is(Verb.GET)).toList()) {
+            for (KeyRequest earlier : answered) {
+                if (earlier.site == read.site
+                        && earlier.ended < read.began
+                        && baseOf(earlier.shown()).equals(baseOf(read.shown()))) {
+                    require(
+                            requireNonNull(shown.get(read)).containsAll(requireNonNull(shown.get(earlier))),
+                            read,
+                            "it lacks a patch of %s",
+                            earlier);
+                }
             }
         }
     }

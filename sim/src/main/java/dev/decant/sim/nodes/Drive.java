@@ -99,6 +99,7 @@ public final class Drive {
     long folderBytes;
 
     private long slowNanos;
+    private int ingests;
     private final Set<FileMishap> mishaps = EnumSet.noneOf(FileMishap.class);
 
     public Drive(Backend backend, String name, Watcher watcher) {
@@ -124,6 +125,14 @@ public final class Drive {
         return mishaps.contains(mishap)
                 || (mishap.isUsual()
                         && backend.random().chance(backend.faultRates().failures()));
+    }
+
+    void countIngest() {
+        ingests++;
+    }
+
+    int ingests() {
+        return ingests;
     }
 
     public boolean isFull() {
@@ -198,6 +207,12 @@ public final class Drive {
             folder.isDamaged = false;
             folder.replace(copy.folders.getOrDefault(folder.replica(), DiskImage.EMPTY));
         }
+    }
+
+    /** For the empty drive of another world, before a copy of that one is put back on it. */
+    public void makeFoldersLike(Drive other) {
+        other.folders.forEach((replica, folder) ->
+                watcher.mayVoteAnew(folders.computeIfAbsent(replica, it -> new Folder(folder.cluster, it, this))));
     }
 
     /** The process is gone. Of what it had not synced, any beginning is kept. */

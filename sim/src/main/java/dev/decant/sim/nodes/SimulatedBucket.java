@@ -34,11 +34,12 @@ public final class SimulatedBucket {
 
     public static final String ARCHIVES = "archive/";
 
+    private static final String MARKS = "marks/";
     private static final Duration LEAST = Duration.ofMillis(1);
 
     private final EventQueue timeline;
     private final SeededRandom random;
-    private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+    private NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final Set<String> spoiled = new TreeSet<>();
     private final Set<String> hidden = new TreeSet<>();
     private Duration slowest = Duration.ofMillis(20);
@@ -46,6 +47,12 @@ public final class SimulatedBucket {
     private boolean isDown;
     private long puts;
     private boolean refusesDeletes;
+
+    /** The deleted objects of which it keeps a version. */
+    private final Set<String> versions = new TreeSet<>();
+
+    private boolean keepsVersions;
+    private boolean locksVersions;
     private final Map<String, Integer> unanswered = new TreeMap<>();
 
     public SimulatedBucket(EventQueue timeline, SeededRandom random) {
@@ -63,8 +70,19 @@ public final class SimulatedBucket {
         isDown = down;
     }
 
+    /** From now on both are one bucket, for the clusters of two worlds. */
+    public void shareObjectsOf(SimulatedBucket other) {
+        objects = other.objects;
+    }
+
+    /** Those of backups and archives. */
     public List<String> names() {
-        return List.copyOf(objects.keySet());
+        return objects.keySet().stream().filter(it -> !it.startsWith(MARKS)).toList();
+    }
+
+    /** As an operator does who knows that no other cluster uses this bucket. */
+    public void deleteMarks() {
+        objects.keySet().removeIf(it -> it.startsWith(MARKS));
     }
 
     /** The objects that have archives' rows. */
@@ -90,7 +108,7 @@ public final class SimulatedBucket {
         objects.put(name, new byte[1]);
     }
 
-    /** How many have landed. */
+    /** How many of backups and archives have landed. */
     public long puts() {
         return puts;
     }
@@ -108,6 +126,23 @@ public final class SimulatedBucket {
 
     public void refuseDeletes(boolean refuses) {
         refusesDeletes = refuses;
+    }
+
+    /** Those that it has stay when this is switched off. */
+    public void keepVersions(boolean keeps) {
+        keepsVersions = keeps;
+    }
+
+    public void lockVersions(boolean locks) {
+        locksVersions = locks;
+    }
+
+    public List<String> versions() {
+        return List.copyOf(versions);
+    }
+
+    private boolean remove(String name) {
+        return objects.remove(name) != null && keepsVersions && versions.add(name);
     }
 
     public void showAll() {
@@ -188,7 +223,8 @@ public final class SimulatedBucket {
             unanswered.merge(name, 1, Integer::sum);
             return call(() -> {
                         objects.put(name, bytes.clone());
-                        return ++puts;
+                        puts += name.startsWith(MARKS) ? 0 : 1;
+                        return puts;
                     })
                     .thenAccept(
                             put -> unanswered.computeIfPresent(name, (same, count) -> count == 1 ? null : count - 1));
@@ -222,9 +258,25 @@ public final class SimulatedBucket {
         @Override
         public CompletableFuture<Void> delete(String name) {
             if (refusesDeletes) {
-                return CompletableFuture.failedFuture(new Unavailable("bucket " + NAME + ": it answers 403"));
+                return forbidden();
             }
-            return call(() -> Optional.ofNullable(objects.remove(name))).thenAccept(deleted -> {});
+            return call(() -> remove(name)).thenAccept(deleted -> {});
+        }
+
+        @Override
+        public CompletableFuture<Boolean> hasOldVersions(String folder) {
+            return call(() -> versions.stream().anyMatch(it -> it.startsWith(folder)));
+        }
+
+        @Override
+        public CompletableFuture<Void> deleteOldVersions(String folder) {
+            return locksVersions
+                    ? forbidden()
+                    : call(() -> versions.removeIf(it -> it.startsWith(folder))).thenAccept(deleted -> {});
+        }
+
+        private static CompletableFuture<Void> forbidden() {
+            return CompletableFuture.failedFuture(new Unavailable("bucket " + NAME + ": it answers 403"));
         }
 
         private <T> CompletableFuture<T> call(Supplier<T> effect) {

@@ -148,6 +148,7 @@ final class SimulatedDisk implements Disk {
 
     @Override
     public CompletableFuture<Void> ingest(List<StagedFile> files) {
+        drive.countIngest();
         if (drive.has(FileMishap.INGEST_LOST)) {
             return write(new DiskBatch());
         }

@@ -109,6 +109,9 @@ final class BackupTraffic {
 
     void stop(RecoveryChecks ending) {
         ending.alsoAwait(this::unfinished);
+        ending.onFailedExport((server, status) -> restores.stream()
+                .filter(it -> it.table.equals(status.table().name()))
+                .forEach(it -> deleteIfFailed(it, server, status)));
         isOver = true;
         bucket.setDown(false);
         bucket.setFaults(Duration.ofMillis(5), 0);
@@ -238,25 +241,28 @@ final class BackupTraffic {
                         : failedFuture(failure)));
     }
 
-    /** A table whose restore has failed is deleted, once its cause has been checked. */
     private String unfinished() {
         for (Restore restore : restores) {
             for (SimulatedProcess<ServerRole> server : deployment.remainingServers()) {
                 Optional<TableStatus> status = statusOf(restore, server);
-                Optional<String> failure = status.flatMap(TableStatus::restoreFailure);
-                if (failure.filter(it -> !bucket.explains(it) && !mayHaveExpired(restore.point))
-                        .isPresent()) {
-                    throw new Violation("backup", "point %s is done, but %s", restore.point.id, failure.get());
-                } else if (failure.isPresent()) {
-                    Answers.detach(server.ask(role ->
-                            role.tables().delete(status.get().table(), Duration.ZERO, Optional.empty(), "sim")));
-                }
+                status.ifPresent(it -> deleteIfFailed(restore, server, it));
                 if (status.filter(TableStatus::isRestoring).isPresent()) {
                     return restore.table + " is still being restored at " + server;
                 }
             }
         }
         return "";
+    }
+
+    /** A table whose restore has failed is deleted, once its cause has been checked. */
+    private void deleteIfFailed(Restore restore, SimulatedProcess<ServerRole> server, TableStatus status) {
+        status.restoreFailure().ifPresent(cause -> {
+            if (!bucket.explains(cause) && !mayHaveExpired(restore.point)) {
+                throw new Violation("backup", "point %s is done, but %s", restore.point.id, cause);
+            }
+            Answers.detach(
+                    server.ask(role -> role.tables().delete(status.table(), Duration.ZERO, Optional.empty(), "sim")));
+        });
     }
 
     private void expectRestored(Restore restore, SimulatedProcess<ServerRole> server) {

@@ -73,7 +73,11 @@ record StoryWorld(
                         deploy.duration("lease", Duration.ofSeconds(10)),
                         limits));
         InvariantChecker invariantChecker = new InvariantChecker(deployment);
-        return new StoryWorld(world, deployment, invariantChecker, new Client(invariantChecker), wire);
+        Client client = new Client(invariantChecker);
+        if (deploy.has("own-fields")) {
+            client.rounds().giveEachPatchAField();
+        }
+        return new StoryWorld(world, deployment, invariantChecker, client, wire);
     }
 
     private static World empty(long seed, List<String> sites, StoryCommand deploy) {

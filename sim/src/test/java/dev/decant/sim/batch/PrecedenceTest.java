@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.store.transfer.TransferCalls;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,6 +42,33 @@ class PrecedenceTest {
         assertThat(fleet.batch().progress().moves().promoted()).isZero();
 
         fleet.await(ofMinutes(5), () -> fleet.batch().hasEnded());
+    }
+
+    /** The nodes take work by its priority alone, and the batch's chunks that they have in hand cannot be told to wait. */
+    @Test
+    void itsChunksPassThoseThatTheBatchHasSentBefore() {
+        fleet.create(List.of("t", "alone", "urgent"), "hot", "", DOCUMENTS);
+        fleet.cap(RATE);
+        List<WorkPriority> loads = new ArrayList<>();
+        fleet.world.nodes().network().intercept(request -> {
+            request.calls().forEach(call -> {
+                if (call.body() instanceof TransferCalls.Send send
+                        && send.baseline().isPresent()) {
+                    loads.add(send.pace().orElseThrow());
+                }
+            });
+            return false;
+        });
+        secondsToFill("alone", 5);
+        assertThat(loads).containsOnly(WorkPriority.MOVE);
+
+        fleet.apply(List.of("t"), "placement=cold");
+        fleet.world.runFor(ofSeconds(5));
+        fleet.start("urgent", "cold", 1, false, 5);
+        fleet.world.runFor(ofSeconds(5));
+        loads.clear();
+        fleet.world.runFor(ofSeconds(15));
+        assertThat(loads).contains(WorkPriority.SMALL).doesNotContain(WorkPriority.MOVE);
     }
 
     private double secondsToFill(String table, int priority) {

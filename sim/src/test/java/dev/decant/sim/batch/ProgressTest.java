@@ -30,16 +30,18 @@ class ProgressTest {
 
     private int movesAtOnce = Limits.STANDARD.movesAtOnce();
     private int lanes = Limits.STANDARD.lanes();
+    private long chunkBytes = 800_000;
+    private long sliceBytes = 2_000_000;
 
     private final Fleet fleet = new Fleet(1, new Limits() {
         @Override
         public long chunkBytes() {
-            return 800_000;
+            return chunkBytes;
         }
 
         @Override
         public long sliceBytes() {
-            return 2_000_000;
+            return sliceBytes;
         }
 
         @Override
@@ -64,9 +66,22 @@ class ProgressTest {
         expectTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {300, 1200})
+    void ofATableThatTwoMoversShare(int documents) {
+        sliceBytes = 100_000;
+        lanes = 2;
+        fleet.create(List.of("t"), "hot", "", documents);
+        fleet.cap(RATE);
+        watch(fleet.start("t", "cold", 4, false, 0), 1);
+        expectTrue();
+    }
+
     /** Its verification goes by the log, and costs little. */
-    @Test
-    void ofAMoveThatOnlyItsNodesHoldBack() {
+    @ParameterizedTest
+    @CsvSource({"800000, 1200", "200000, 4800"})
+    void ofAMoveThatOnlyItsNodesHoldBack(long chunk, long nanosOfAByte) {
+        chunkBytes = chunk;
         // With more, chunks would wait past their timeout.
         lanes = 1;
         fleet.create(List.of("t"), "hot", "", 2000);
@@ -82,7 +97,7 @@ class ProgressTest {
                         .sum();
                 int site = request.caller().site();
                 long now = fleet.world.timeline().now();
-                busyUntil[site] = Math.max(busyUntil[site], now) + bytes * 1200;
+                busyUntil[site] = Math.max(busyUntil[site], now) + bytes * nanosOfAByte;
                 long due = busyUntil[site];
                 request.holdAnswer(go -> fleet.world
                         .timeline()

@@ -73,6 +73,13 @@ class SteeredStartsTest {
     }
 
     @Test
+    void theLowestAdviceStillStartsTwoASecond() {
+        budget(2);
+        fleet.world.runFor(ofSeconds(10));
+        assertThat(begunWithin(ofSeconds(20))).isBetween(32, 48);
+    }
+
+    @Test
     void noStepIsWrittenInARest() {
         writtenAt.clear();
         fleet.world.runFor(ofSeconds(20));

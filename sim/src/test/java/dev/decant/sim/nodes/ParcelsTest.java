@@ -110,6 +110,47 @@ class ParcelsTest {
         assertThat(trips).map(it -> it.replaceAll("\\d", "")).containsOnly("east-hot east-cold", "west-hot west-cold");
     }
 
+    /** A rest follows each ingest, so a site that had fallen behind would else fall further. */
+    @Test
+    void aPieceThatAnotherSitesRowsHaveCutIntoParcelsNeedsFewIngests() {
+        StoreLimits smallFiles = new StoreLimits() {
+            @Override
+            public int leastFileBytes() {
+                return 2 * TEXT.length();
+            }
+        };
+        StoreWorld other = new StoreWorld(1, SimulatedStore.Shape.of(3, smallFiles), Limits.STANDARD, "east", "west");
+        other.create("t", "hot", 1);
+        IntStream.range(0, ROWS).forEach(it -> other.put("east", "t", "k" + it, documentOf(it)));
+        other.world().runFor(ofSeconds(5));
+        boolean[] isBehind = {true};
+        other.world().nodes().network().intercept(it -> {
+            requests.add(it.call().body());
+            boolean waits = it.call().body() instanceof TransferCalls.Send
+                    && isBehind[0]
+                    && it.address().startsWith("west");
+            if (waits) {
+                it.fail("it is behind");
+            }
+            return waits;
+        });
+        // What is written between a fill's start and its scan is logged, and so crosses to the other site.
+        other.world().nodes().nodesOf("hot", 0).forEach(it -> it.workers().budgetTurns(ofSeconds(4)));
+        MoveStatus move = other.move("t", "cold", 1);
+        other.world().runFor(ofSeconds(2));
+        IntStream.range(0, 30).forEach(it -> other.put("east", "t", "k" + it, documentOf(it)));
+        other.world().runFor(ofSeconds(30));
+        isBehind[0] = false;
+        other.await(move, Step.PURGED);
+
+        assertThat(sent(TransferCalls.Load.class).flatMap(it -> it.ahead().stream()))
+                .map(it -> it.parcels().size())
+                .anyMatch(parcels -> parcels >= 15);
+        assertThat(other.node("west-cold1").drive().ingests()).isBetween(1, 5);
+        IntStream.range(0, ROWS)
+                .forEach(it -> assertThat(other.get("west", "t", "k" + it)).contains(documentOf(it)));
+    }
+
     @Test
     void writesDuringTheFillAreAllInTheTarget() {
         MoveStatus move = store.move("t", "cold", 1);

@@ -264,10 +264,11 @@ final class SyncWriter {
     private void commitAll(RocksDB rocks, List<Job> jobs) throws RocksDBException {
         long began = System.nanoTime();
         long bytes = 0;
+        boolean isForClients = false;
         for (Job job : jobs) {
             bytes += job.bytes;
+            isForClients |= job.isForClients;
         }
-        boolean isForClients = jobs.stream().anyMatch(Job::isForClients);
         activity.syncBegins(isForClients);
         try {
             commit(

@@ -12,15 +12,18 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs pieces of work in Linux's idle class, under one rule: a thread is in that class only for the first second of a piece. A watch
+ * Runs pieces of work in Linux's idle class, under one rule: a thread is in that class only for a second at a time. A watch
  * takes out any other that it finds there, but for the {@link LentThreads}. That frees a piece which gets no core, and any thread that the JDK, RocksDB or a pool
  * has started from within a piece. A process that may not take threads out of the class never enters it. Journal 4141.
  */
 final class IdleTurns {
     private static final long LONGEST_TURN_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long RENEWED_AFTER_NANOS = LONGEST_TURN_NANOS / 2;
     private static final long WATCH_EVERY_MILLIS = 250;
+    private static final ThreadLocal<@Nullable Turn> CURRENT = new ThreadLocal<>();
 
     private final LongSupplier threadCpuNanos;
     private final boolean isAllowed = IdleClass.canBeLeft();
@@ -49,19 +52,49 @@ final class IdleTurns {
 
     /** False also for a while after turns have got no core. */
     boolean areWorthTaking() {
-        return isAllowed && !starvation.lasts(System.nanoTime());
+        return isAllowed && !isStarved();
+    }
+
+    boolean isStarved() {
+        return starvation.lasts(System.nanoTime());
     }
 
     /** The caller is an ordinary thread again afterwards, so it can take locks that others need. */
     void take(Runnable piece) {
-        int thread = IdleClass.ownId();
-        long cpuBefore = threadCpuNanos.getAsLong();
-        long waitedBefore = Starvation.waitedNanos();
-        turns.put(thread, System.nanoTime());
-        IdleClass.enter();
+        CURRENT.set(new Turn());
         try {
             piece.run();
         } finally {
+            Turn last = CURRENT.get();
+            CURRENT.remove();
+            if (last != null) {
+                last.end();
+            }
+        }
+    }
+
+    /** Between two slices of a piece. One that mostly sleeps for its budget would else do the rest as an ordinary thread. */
+    void renew() {
+        Turn turn = CURRENT.get();
+        if (turn != null && System.nanoTime() - turn.began > RENEWED_AFTER_NANOS) {
+            turn.end();
+            CURRENT.set(areWorthTaking() ? new Turn() : null);
+        }
+    }
+
+    /** It begins as it is made. */
+    private final class Turn {
+        private final int thread = IdleClass.ownId();
+        private final long cpuBefore = threadCpuNanos.getAsLong();
+        private final long waitedBefore = Starvation.waitedNanos();
+        private final long began = System.nanoTime();
+
+        Turn() {
+            turns.put(thread, began);
+            IdleClass.enter();
+        }
+
+        void end() {
             boolean wasFreed = !IdleClass.has(thread);
             IdleClass.takeOut(thread);
             mayHaveStrays.set(true);

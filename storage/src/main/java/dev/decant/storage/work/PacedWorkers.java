@@ -52,6 +52,7 @@ public final class PacedWorkers implements Workers {
     private final LongSupplier threadCpuNanos;
     private final ExecutorService urgent;
     private final ExecutorService foremost;
+    private final ExecutorService hindmost;
     private final ExecutorService ordinary;
     private final ExecutorService idle;
     private final Semaphore freeThreads;
@@ -67,6 +68,7 @@ public final class PacedWorkers implements Workers {
         int threads = cores + 1;
         urgent = Pools.of("work-now", 2 * threads, MOST_QUEUED);
         foremost = Pools.of("work-ahead", threads, MOST_QUEUED);
+        hindmost = Pools.of("work-behind", 2 * threads, MOST_QUEUED);
         int paced = threads + WAITING_THREADS;
         ordinary = Pools.of("work-paced", paced, paced);
         idle = Pools.of("work-idle", paced, paced);
@@ -85,6 +87,20 @@ public final class PacedWorkers implements Workers {
     @Override
     public <T> CompletableFuture<T> ahead(Supplier<T> work) {
         return Pools.call(foremost, work, loop);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> behind(Supplier<T> work) {
+        return Pools.call(
+                piece -> hindmost.execute(() -> {
+                    if (budget.hasClients() && idleTurns.areWorthTaking()) {
+                        idleTurns.take(piece);
+                    } else {
+                        piece.run();
+                    }
+                }),
+                work,
+                loop);
     }
 
     @Override
@@ -202,7 +218,13 @@ public final class PacedWorkers implements Workers {
                         () -> (long) ((double) (threadCpuNanos.getAsLong() - before) * (1 + ELSEWHERE));
                 long sliced = 0;
                 try {
-                    sliced = Slices.run(budget, priority, costSoFar, givesWay ? () -> idleTurns.take(piece) : piece);
+                    sliced = Slices.run(
+                            budget,
+                            priority,
+                            costSoFar,
+                            idleTurns::renew,
+                            idleTurns::isStarved,
+                            givesWay ? () -> idleTurns.take(piece) : piece);
                 } finally {
                     long cost = costSoFar.getAsLong() - sliced + (priority.isOfMove() ? ELSEWHERE_NANOS : 0);
                     lastNanos = cost;

@@ -19,9 +19,9 @@ final class Starvation {
     private static final long FIRST_SPELL_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long LONGEST_SPELL_NANOS = Duration.ofMinutes(10).toNanos();
 
-    private long spellNanos;
+    private volatile long spellNanos;
     private long excessNanos;
-    private long sinceNanos;
+    private volatile long sinceNanos;
 
     /** How long this thread has waited for a core so far, or just the time if the kernel does not say. Waiting for a disk is no starvation. */
     static long waitedNanos() {
@@ -46,7 +46,8 @@ final class Starvation {
         }
     }
 
-    synchronized boolean lasts(long now) {
+    /** Without the lock, which a thread of the idle class might hold while it gets no core. */
+    boolean lasts(long now) {
         return spellNanos > 0 && now - sinceNanos < spellNanos;
     }
 }

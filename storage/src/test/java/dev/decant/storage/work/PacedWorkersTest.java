@@ -166,6 +166,33 @@ class PacedWorkersTest {
         assertThat(piece).succeedsWithin(Duration.ofMinutes(2));
     }
 
+    /** Unless this machine is so busy that it has starved there. */
+    @Test
+    void aPieceThatReachesItsNextSliceIsInTheIdleClassAgain() {
+        assumeIdleClass();
+        IdleTurns turns = new IdleTurns(() -> 0);
+        Runnable piece = () -> {
+            awaitOrdinaryClass();
+            while (!schedulingPolicy().equals("5") && turns.areWorthTaking()) {
+                LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+                turns.renew();
+            }
+        };
+
+        assertThat(CompletableFuture.runAsync(() -> turns.take(piece), loop)).succeedsWithin(Duration.ofMinutes(2));
+    }
+
+    @Test
+    void whatOnlyAMoverWaitsForGivesWayToClientsButNotToAHold() {
+        assumeIdleClass();
+        workers.follow(new BackgroundPolicy(0, 0, 1, Duration.ofHours(1).toMillis()));
+        assertThat(workers.behind(PacedWorkersTest::schedulingPolicy).join()).isEqualTo(schedulingPolicy());
+
+        budget.countRequests(1000);
+        budget.sample();
+        assertThat(workers.behind(PacedWorkersTest::schedulingPolicy).join()).isEqualTo("5");
+    }
+
     @Test
     void aLibrarysThreadIsInTheIdleClassOnlyWhileItMayWait() {
         assumeIdleClass();

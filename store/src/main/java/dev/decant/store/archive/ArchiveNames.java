@@ -23,13 +23,18 @@ public record ArchiveNames(long cluster, String site, long group) {
     private static final Pattern SHARD = Pattern.compile("([0-9a-f]{32})-([0-3][0-9a-f]{15})-([0-4][0-9a-f]{15})/");
     private static final HexFormat HEX = HexFormat.of();
 
-    /** The folder that has a folder for each shard. */
-    public String shards() {
+    /** The two parts {@code CLUSTER/SITE/} of a name. */
+    public static String pathOf(long cluster, String site) {
         // A site may have a name that no object can.
         String part = site.matches("[a-z0-9][a-z0-9_.-]*")
                 ? site
                 : "0:" + HEX.formatHex(site.getBytes(StandardCharsets.UTF_8));
-        return "archive/" + HEX.toHexDigits(cluster) + "/" + part + "/" + Group.nameOf(group) + ROWS;
+        return HEX.toHexDigits(cluster) + "/" + part + "/";
+    }
+
+    /** The folder that has a folder for each shard. */
+    public String shards() {
+        return "archive/" + pathOf(cluster, site) + Group.nameOf(group) + ROWS;
     }
 
     public String folderOf(Shard shard) {

@@ -88,7 +88,7 @@ final class RecordLayout {
 
     private static Field fieldOf(RecordComponent component, int index, int tag) {
         Shape shape = Shape.of(component.getType());
-        ValueCodec codec = ValueCodec.of(
+        ValueCodec codec = new ValueCodec(
                 shape == Shape.LIST || shape == Shape.OPTIONAL
                         ? (Class<?>) ((ParameterizedType) component.getGenericType()).getActualTypeArguments()[0]
                         : component.getType());
@@ -163,10 +163,10 @@ final class RecordLayout {
     private static void write(ByteSink out, Field field, Object value) {
         out.varint(field.prefix);
         if (field.codec.isNumber()) {
-            field.codec.write().accept(out, value);
+            field.codec.write(out, value);
         } else {
             int start = out.begin();
-            field.codec.write().accept(out, value);
+            field.codec.write(out, value);
             out.end(start);
         }
     }
@@ -211,12 +211,12 @@ final class RecordLayout {
             return ValueCodec.varint(in);
         }
         if (field.codec.isNumber()) {
-            return field.codec.read().apply(in);
+            return field.codec.read(in);
         }
         int limit = in.limit();
         int length = ValueCodec.length(in);
         int end = in.position() + length;
-        Object value = field.codec.read().apply(in.limit(end));
+        Object value = field.codec.read(in.limit(end));
         in.limit(limit).position(end);
         return value;
     }

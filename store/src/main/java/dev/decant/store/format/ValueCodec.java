@@ -10,87 +10,139 @@ import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.row.Version;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
-import java.util.function.LongFunction;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How one type is written. A value is either a varint, or bytes behind their length.
  *
- * @param absent what a field that is left out reads as. Null if it must be there
- * @param read takes a number from the buffer, or else all of the buffer
+ * <p>It switches on a kind, and has no lambda for each: every field of every message passes here, and a call with so many targets is
+ * slow on a core that has just woken. Journal 4660.
  */
-record ValueCodec(
-        boolean isNumber,
-        @Nullable Object absent,
-        BiConsumer<ByteSink, Object> write,
-        Function<ByteBuffer, Object> read) {
-    /** Found at its first use, as a record may contain its own kind. Threads may race here, and find the same. */
-    private static final class Nested {
-        private final Class<?> type;
-        private @Nullable RecordLayout layout;
+final class ValueCodec {
+    private enum Kind {
+        LONG(true, 0L),
+        INT(true, 0),
+        BOOLEAN(true, false),
+        DURATION(true, Duration.ZERO),
+        CODED(true, null),
+        TEXT(false, ""),
+        BYTES(false, new byte[0]),
+        KEY(false, null),
+        ROW(false, null),
+        HEAD(false, null),
+        RANGE(false, null),
+        VECTOR(false, null),
+        RECORD(false, null);
 
-        Nested(Class<?> type) {
-            this.type = type;
-        }
+        private final boolean isNumber;
 
-        RecordLayout layout() {
-            RecordLayout known = layout;
-            if (known == null) {
-                known = RecordLayout.of(type);
-                layout = known;
-            }
-            return known;
+        @SuppressWarnings("ImmutableEnumChecker") // the one array among them is empty
+        private final @Nullable Object absent;
+
+        Kind(boolean isNumber, @Nullable Object absent) {
+            this.isNumber = isNumber;
+            this.absent = absent;
         }
     }
 
-    static ValueCodec of(Class<?> type) {
+    private final Class<?> type;
+    private final Kind kind;
+    private final Coded[] constants;
+
+    /** Found at its first use, as a record may contain its own kind. Threads may race here, and find the same. */
+    private @Nullable RecordLayout layout;
+
+    ValueCodec(Class<?> type) {
+        this.type = type;
+        kind = kindOf(type);
+        constants = kind == Kind.CODED ? (Coded[]) type.getEnumConstants() : new Coded[0];
+    }
+
+    private static Kind kindOf(Class<?> type) {
         if (type == long.class || type == Long.class) {
-            return number(0L, it -> (Long) it, it -> it);
+            return Kind.LONG;
         } else if (type == int.class || type == Integer.class) {
-            return number(0, it -> ((Integer) it).longValue(), Math::toIntExact);
+            return Kind.INT;
         } else if (type == boolean.class || type == Boolean.class) {
-            return number(false, it -> (Boolean) it ? 1L : 0L, it -> it != 0);
+            return Kind.BOOLEAN;
         } else if (type == Duration.class) {
-            return number(Duration.ZERO, it -> ((Duration) it).toNanos(), Duration::ofNanos);
+            return Kind.DURATION;
         } else if (type.isEnum() && Coded.class.isAssignableFrom(type)) {
-            Coded[] constants = (Coded[]) type.getEnumConstants();
-            return number(null, it -> (long) ((Coded) it).code(), code -> Coded.among(constants, code));
+            return Kind.CODED;
         } else if (type == String.class) {
-            return new ValueCodec(false, "", (out, it) -> out.raw(((String) it).getBytes(UTF_8)), ValueCodec::text);
+            return Kind.TEXT;
         } else if (type == byte[].class) {
-            return new ValueCodec(false, new byte[0], (out, it) -> out.raw((byte[]) it), ValueCodec::rest);
+            return Kind.BYTES;
         } else if (type == Key.class) {
-            return packed(Key.class, ValueCodec::writeKey, ValueCodec::readKey);
+            return Kind.KEY;
         } else if (type == Row.class) {
-            return packed(Row.class, ValueCodec::writeRow, ValueCodec::readRow);
+            return Kind.ROW;
         } else if (type == RowHead.class) {
-            return packed(RowHead.class, ValueCodec::writeHead, ValueCodec::readHead);
+            return Kind.HEAD;
         } else if (type == HashRange.class) {
-            return packed(HashRange.class, ValueCodec::writeRange, in -> new HashRange(in.getLong(), in.getLong()));
+            return Kind.RANGE;
         } else if (type == LogVector.class) {
-            return packed(LogVector.class, (out, it) -> it.write(out), LogVector::read);
+            return Kind.VECTOR;
         } else if (type.isRecord()) {
-            Nested nested = new Nested(type);
-            return new ValueCodec(
-                    false,
-                    null,
-                    (out, it) -> nested.layout().write(out, it),
-                    in -> nested.layout().read(in));
+            return Kind.RECORD;
         }
         throw new IllegalStateException(type + " has no tagged encoding");
     }
 
-    private static ValueCodec number(@Nullable Object absent, ToLongFunction<Object> write, LongFunction<Object> read) {
-        return new ValueCodec(
-                true, absent, (out, it) -> out.varint(write.applyAsLong(it)), in -> read.apply(varint(in)));
+    boolean isNumber() {
+        return kind.isNumber;
     }
 
-    private static <T> ValueCodec packed(
-            Class<T> type, BiConsumer<ByteSink, T> write, Function<ByteBuffer, Object> read) {
-        return new ValueCodec(false, null, (out, it) -> write.accept(out, type.cast(it)), read);
+    /** What a field that is left out reads as. Null if it must be there. */
+    @Nullable
+    Object absent() {
+        return kind.absent;
+    }
+
+    void write(ByteSink out, Object value) {
+        switch (kind) {
+            case LONG -> out.varint((Long) value);
+            case INT -> out.varint((Integer) value);
+            case BOOLEAN -> out.varint((Boolean) value ? 1 : 0);
+            case DURATION -> out.varint(((Duration) value).toNanos());
+            case CODED -> out.varint(((Coded) value).code());
+            case TEXT -> out.raw(((String) value).getBytes(UTF_8));
+            case BYTES -> out.raw((byte[]) value);
+            case KEY -> writeKey(out, (Key) value);
+            case ROW -> writeRow(out, (Row) value);
+            case HEAD -> writeHead(out, (RowHead) value);
+            case RANGE -> writeRange(out, (HashRange) value);
+            case VECTOR -> ((LogVector) value).write(out);
+            case RECORD -> layout().write(out, value);
+        }
+    }
+
+    /** Takes a number from the buffer, or else all of the buffer. */
+    Object read(ByteBuffer in) {
+        return switch (kind) {
+            case LONG -> Long.valueOf(varint(in));
+            case INT -> Integer.valueOf(Math.toIntExact(varint(in)));
+            case BOOLEAN -> Boolean.valueOf(varint(in) != 0);
+            case DURATION -> Duration.ofNanos(varint(in));
+            case CODED -> Coded.among(constants, varint(in));
+            case TEXT -> text(in, in.remaining());
+            case BYTES -> rest(in);
+            case KEY -> readKey(in);
+            case ROW -> readRow(in);
+            case HEAD -> readHead(in);
+            case RANGE -> new HashRange(in.getLong(), in.getLong());
+            case VECTOR -> LogVector.read(in);
+            case RECORD -> layout().read(in);
+        };
+    }
+
+    private RecordLayout layout() {
+        RecordLayout known = layout;
+        if (known == null) {
+            known = RecordLayout.of(type);
+            layout = known;
+        }
+        return known;
     }
 
     static long varint(ByteBuffer in) {
@@ -122,8 +174,8 @@ record ValueCodec(
         return (int) length;
     }
 
-    private static String text(ByteBuffer in) {
-        return new String(in.array(), in.arrayOffset() + in.position(), in.remaining(), UTF_8);
+    private static String text(ByteBuffer in, int length) {
+        return new String(in.array(), in.arrayOffset() + in.position(), length, UTF_8);
     }
 
     private static byte[] rest(ByteBuffer in) {
@@ -145,7 +197,11 @@ record ValueCodec(
     }
 
     private static Key readKey(ByteBuffer in) {
-        return new Key(in.getLong(), text(delimited(in)));
+        long hash = in.getLong();
+        int length = length(in);
+        String text = text(in, length);
+        in.position(in.position() + length);
+        return new Key(hash, text);
     }
 
     private static void writeRow(ByteSink out, Row row) {

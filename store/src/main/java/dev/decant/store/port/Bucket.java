@@ -42,6 +42,12 @@ public interface Bucket {
     /** What lies directly in the folder, in the order of the names. It may name a folder that has become empty. */
     CompletableFuture<List<Entry>> list(String folder);
 
-    /** An object that is not there is no failure. */
+    /** An object that is not there is no failure. A bucket with versioning only hides it, and keeps it as an <em>old version</em>. */
     CompletableFuture<Void> delete(String name);
+
+    /** Whether there is an old version anywhere under the folder, also one from a versioning that has ended. Fails if it cannot tell. */
+    CompletableFuture<Boolean> hasOldVersions(String folder);
+
+    /** Those under the folder. Its objects stay as they are. */
+    CompletableFuture<Void> deleteOldVersions(String folder);
 }

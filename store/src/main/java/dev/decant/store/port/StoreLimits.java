@@ -254,6 +254,11 @@ public interface StoreLimits {
         return 32 << 10;
     }
 
+    /** How often a mover shows in a bucket that its cluster still runs. A new process waits three times as long before it deletes. */
+    default Duration bucketMarkEvery() {
+        return Duration.ofSeconds(10);
+    }
+
     /** How often an archive's replica lists its shards in the bucket, for objects that a purge has left. */
     default Duration archiveSweepEvery() {
         return Duration.ofMinutes(4);

@@ -21,6 +21,11 @@ public interface Workers {
         return now(work);
     }
 
+    /** The same, for much work that only an operator or a mover waits for. It gives way to clients' requests. */
+    default <T> CompletableFuture<T> behind(Supplier<T> work) {
+        return now(work);
+    }
+
     /** Runs a short piece of work once the budget and any hold allow, however long that takes, and charges for it. */
     <T> CompletableFuture<T> paced(WorkPriority priority, Supplier<T> work);
 

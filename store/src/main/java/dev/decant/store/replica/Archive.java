@@ -105,7 +105,7 @@ public final class Archive {
             boolean isCopy,
             Optional<WorkPriority> pace,
             Function<List<Row>, CompletableFuture<Void>> check) {
-        core.queue().requireRoom();
+        core.reserve().requireRoom();
         loader.fills().hasLoaded(shard);
         Optional<WorkPriority> begun = pace.map(WorkPriority::onceBegun);
         RowRoom.Share room = core.room().shareForArchiving(pace);

@@ -72,7 +72,7 @@ final class ClientCalls {
 
     private CompletableFuture<Call.Nothing> write(ReplicaCalls.Write write) {
         if (write.original()) {
-            core.queue().noteClient(write.rows().size());
+            core.traffic().noteClient(write.rows().size());
         }
         Shard shard = write.shard();
         List<Row> rows = write.rows();
@@ -85,7 +85,7 @@ final class ClientCalls {
         }
         Origin origin = write.original() ? Origin.ORIGINAL : Origin.REPEATED;
         // A read writes its row back to a quorum. A full disk counts for that if it has the row.
-        boolean onlyConfirms = !write.original() && !core.queue().hasRoom();
+        boolean onlyConfirms = !write.original() && !core.reserve().hasRoom();
         long bytes = onlyConfirms ? 0 : Rows.weight(rows);
         return core.queue()
                 .submitInParts(WriteQueue.Kind.CLIENT, Rows.places(shard, rows), bytes, (commit, from, to) -> {
@@ -96,7 +96,7 @@ final class ClientCalls {
                                 && commit.row(new Place(shard, row.key()))
                                         .filter(it -> it.covers(row))
                                         .isEmpty()) {
-                            core.queue().requireRoom();
+                            core.reserve().requireRoom();
                         }
                         if (write.isOfFill()) {
                             commit.writeUnlogged(shard, row);
@@ -109,7 +109,7 @@ final class ClientCalls {
     }
 
     private CompletableFuture<Found> read(ReplicaCalls.Read read) {
-        core.queue().noteClient(read.keys().size());
+        core.traffic().noteClient(read.keys().size());
         requireHere(core.state().shard(read.shard()), read.evenIfUnfilled());
         List<Place> places = new ArrayList<>(read.keys().size());
         for (Key key : read.keys()

@@ -26,6 +26,8 @@ record Core(
         RowReader reader,
         PendingRows pending,
         WriteQueue queue,
+        DiskReserve reserve,
+        ClientTraffic traffic,
         Timers timers,
         Forgotten forgotten,
         Foretelling foretelling) {
@@ -34,7 +36,9 @@ record Core(
         RowRoom.Tenant room = context.room().new Tenant(Group.hasLines(state.group()));
         RowReader reader = new RowReader(disk, context.ports().workers(), room, context.limits());
         PendingRows pending = new PendingRows(reader.local(), context.limits());
-        WriteQueue queue = new WriteQueue(context, disk, state, pending, room);
+        DiskReserve reserve = new DiskReserve(context, state);
+        ClientTraffic traffic = new ClientTraffic(context, state);
+        WriteQueue queue = new WriteQueue(context, disk, state, pending, room, reserve, traffic);
         disk.onClose(() -> {
             room.leave();
             queue.failChanges();
@@ -47,6 +51,8 @@ record Core(
                 reader,
                 pending,
                 queue,
+                reserve,
+                traffic,
                 new Timers(context.ports().loop()),
                 new Forgotten(),
                 new Foretelling());

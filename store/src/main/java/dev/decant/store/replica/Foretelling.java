@@ -49,7 +49,7 @@ final class Foretelling {
             return store.get();
         }
         // The rows would be refused, and the notice could take the last byte of a neighbour that is as full.
-        core.queue().requireRoom();
+        core.reserve().requireRoom();
         Foretold notice = new Foretold(
                 site, core.self().seat(), senderHad.beyond(core.state().vector()));
         CompletableFuture<Void> stored =

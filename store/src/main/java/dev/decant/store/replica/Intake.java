@@ -88,7 +88,7 @@ final class Intake {
     CompletableFuture<Void> obtain(List<Entry> entries) {
         // Each slice is sifted just before its fetch, as another stream may have brought its rows by then.
         boolean isFar = core.isFar(sender.from().site());
-        BacklogPace pace = core.queue().paceOf(sender.from().site());
+        BacklogPace pace = core.traffic().paceOf(sender.from().site());
         int[] next = {0};
         boolean[] hasFailed = {false};
         return Async.forEach(
@@ -209,7 +209,7 @@ final class Intake {
     /** Stores the rows of the changes. The seals and the last step share the sync of the last rows. */
     CompletableFuture<Void> store(
             WriteQueue.Kind kind, List<Changes> changes, List<Shard> seals, Consumer<Commit> last) {
-        List<List<Changes>> steps = inSteps(changes, core.queue().streamRowsAtOnce());
+        List<List<Changes>> steps = inSteps(changes, core.traffic().streamRowsAtOnce());
         int earlier = steps.size() - 1;
         return Async.forEach(steps.subList(0, earlier), 1, step -> storeAtOnce(kind, step, List.of(), commit -> {}))
                 .thenCompose(stored -> storeAtOnce(kind, steps.get(earlier), seals, last));

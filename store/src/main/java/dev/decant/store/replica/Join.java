@@ -50,7 +50,14 @@ final class Join {
     private Supplier<String> waitingFor = () -> "";
     private final Meetings meetings;
 
-    Join(Core core, Links links, Follower follower, MissedFills fills, OwnRemains remains, Supplier<Voice> voice) {
+    Join(
+            Core core,
+            Links links,
+            Follower follower,
+            MissedFills fills,
+            OwnRemains remains,
+            Witnesses witnesses,
+            Supplier<Voice> voice) {
         this.remains = remains;
         this.core = core;
         this.links = links;
@@ -58,7 +65,7 @@ final class Join {
         this.fills = fills;
         this.voice = voice;
         this.self = core.self().id();
-        this.meetings = new Meetings(core, links, follower, fills);
+        this.meetings = new Meetings(core, links, follower, fills, witnesses);
     }
 
     /** Empty unless it is in a step that may last. */

@@ -47,7 +47,7 @@ final class Loader {
     private <T> CompletableFuture<T> withRoom(
             long bytes, Optional<WorkPriority> pace, Supplier<CompletableFuture<T>> load) {
         core.disk().requireOpen();
-        core.queue().requireRoom();
+        core.reserve().requireRoom();
         RowRoom.Share share = core.room().shareForLoads(pace);
         if (!share.growTo(bytes)) {
             share.close();

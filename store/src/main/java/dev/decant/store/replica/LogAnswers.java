@@ -44,7 +44,9 @@ final class LogAnswers {
             audience.waitsHere();
             return watch(watch);
         });
-        handlers.on(LogCalls.TWINS, (site, ask) -> core.read(snapshot -> new TwinFinder(snapshot, ask).find()));
+        handlers.on(
+                LogCalls.TWINS,
+                (site, ask) -> core.read(snapshot -> new TwinFinder(snapshot, ask, core.limits()).find()));
         core.queue().afterEachSync(commit -> wake(waiter -> waiter.isNews.test(commit)));
     }
 

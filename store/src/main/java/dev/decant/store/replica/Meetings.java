@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -30,14 +31,16 @@ final class Meetings {
     private final Links links;
     private final Follower follower;
     private final MissedFills fills;
+    private final Witnesses witnesses;
     private final Term term;
     private final Set<Holder> told = new HashSet<>();
 
-    Meetings(Core core, Links links, Follower follower, MissedFills fills) {
+    Meetings(Core core, Links links, Follower follower, MissedFills fills, Witnesses witnesses) {
         this.core = core;
         this.links = links;
         this.follower = follower;
         this.fills = fills;
+        this.witnesses = witnesses;
         this.term = core.state().terms().own();
     }
 
@@ -49,14 +52,22 @@ final class Meetings {
         return told.contains(other);
     }
 
+    /** The term that this one has replaced, if that neighbour voted until then. */
+    Optional<Term> replacedAccordingTo(Met neighbour) {
+        return witnesses.replacedBy(term, neighbour.answer);
+    }
+
     /** Has the other sync this term, covers its vector as of then, and takes its terms. */
     CompletableFuture<Met> meet(Holder other) {
         int own = core.self().seat();
         told.add(other);
         return links.call(other, PeerCalls.ANNOUNCE, new PeerCalls.Announce(own, term))
-                .thenCompose(answer -> answer.body().terms().get(own).isAfter(term)
-                        ? CompletableFuture.completedFuture(new Met(answer, List.of()))
-                        : listAndFollow(answer).thenApply(lacking -> new Met(answer, lacking)))
+                .thenCompose(answer -> {
+                    witnesses.note(term, answer);
+                    return answer.body().terms().get(own).isAfter(term)
+                            ? CompletableFuture.completedFuture(new Met(answer, List.of()))
+                            : listAndFollow(answer).thenApply(lacking -> new Met(answer, lacking));
+                })
                 .thenCompose(met -> core.queue()
                         .submit(commit -> {
                             for (int seat = 0; seat < Group.FULL_SEATS; seat++) {

@@ -75,7 +75,8 @@ final class Run implements LocalReplica {
         oldRecords = new OldRecords(core);
         backstop = new Backstop(core, links, coverage);
         remains = new OwnRemains(core, follower);
-        vote = new Vote(core, remains, () -> new Join(core, links, follower, fills, remains, this::voice));
+        Witnesses witnesses = new Witnesses();
+        vote = new Vote(core, remains, () -> new Join(core, links, follower, fills, remains, witnesses, this::voice));
 
         new ClientCalls(core, fills).serve(handlers, coverage, sender::hurryFor);
         new DeadlineIndex(core, turns).serve(handlers);
@@ -91,7 +92,7 @@ final class Run implements LocalReplica {
         backstop.serve(handlers);
         sender.serve(handlers);
         vote.serve(handlers);
-        core.queue().votesWhile(vote::isVoting);
+        core.reserve().votesWhile(vote::isVoting);
         core.queue().afterEachSync(commit -> {
             sender.synced(commit, coverage.isAwaited());
             coverage.vectorHasGrown();
@@ -252,7 +253,7 @@ final class Run implements LocalReplica {
 
     @Override
     public boolean hasRoom() {
-        return core.queue().hasRoom();
+        return core.reserve().hasRoom();
     }
 
     @Override

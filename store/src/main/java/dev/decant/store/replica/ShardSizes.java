@@ -127,7 +127,7 @@ final class ShardSizes {
                 .toList();
         long piece = ++pieces;
         int pageBytes = core.limits().pageBytes();
-        return core.workers().now(() -> measure(next, pageBytes)).thenAccept(some -> {
+        return core.workers().behind(() -> measure(next, pageBytes)).thenAccept(some -> {
             due.subList(0, some.size()).clear();
             for (int i = 0; i < some.size(); i++) {
                 Measured it = some.get(i);

@@ -15,10 +15,18 @@ import java.util.function.BooleanSupplier;
  * So a rest follows each, and the files that come meanwhile share the next. Journal 4401.
  */
 final class SharedIngests {
-    /** So ingests hold the writer for at most an eighth of the time, and two of a group's three replicas seldom stand still at once. */
-    private static final int TIMES_AS_LONG = 7;
+    /** So many times as long as the ingest before it, up to a limit. */
+    private record Rest(int times, Duration longest) {
+        Duration after(long tookNanos) {
+            return Duration.ofNanos(Math.min(longest.toNanos(), times * tookNanos));
+        }
+    }
 
-    private static final Duration LONGEST_REST = Duration.ofMillis(250);
+    /** So ingests hold the writer for at most an eighth of the time, and two of a group's three replicas seldom stand still at once. */
+    private static final Rest USUAL = new Rest(7, Duration.ofMillis(250));
+
+    /** Hardly more than one request in a hundred then meets an ingest. Journal 4600. */
+    private static final Rest BESIDE_CLIENTS = new Rest(60, Duration.ofMillis(500));
 
     /**
      * @param isStillRight is asked between two syncs, in the same step as the ingest
@@ -53,7 +61,7 @@ final class SharedIngests {
             isBusy = true;
             Async.detach(ingestInTurn(waiting)
                     .thenCompose(took -> Async.sleep(
-                            core.loop(), Duration.ofNanos(Math.min(LONGEST_REST.toNanos(), TIMES_AS_LONG * took))))
+                            core.loop(), (core.traffic().hasClients() ? BESIDE_CLIENTS : USUAL).after(took)))
                     .thenRun(() -> {
                         isBusy = false;
                         goOn();

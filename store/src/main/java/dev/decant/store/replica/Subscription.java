@@ -81,7 +81,7 @@ final class Subscription {
         this.unspaced = new BatchAllowance(core.limits().spacedBatchEvery(), core.nanos());
         this.turn = core.self().seat();
         this.spellEndsAt = core.nanos();
-        this.pace = core.queue().paceOf(site);
+        this.pace = core.traffic().paceOf(site);
     }
 
     /** True until it has failed or fallen silent, and again once a batch comes. */
@@ -129,7 +129,7 @@ final class Subscription {
     /** A new stream would bring the same rows. But one must be tried now and then: a purge may have taken them, and its seal makes room. */
     private void awaitRoom(int looks) {
         core.after(core.limits().probeEvery(), () -> {
-            if (looks <= 1 || core.queue().hasRoom()) {
+            if (looks <= 1 || core.reserve().hasRoom()) {
                 start();
             } else {
                 awaitRoom(looks - 1);

@@ -25,7 +25,7 @@ record Takeover(Core core, Meetings meetings, Holder predecessor) {
                         .filter(it -> !answer.voice().voting() || meetings.mayKnowTheTerm(it))
                         .toList()))
                 .thenCompose(witness -> meetings.meet(predecessor).thenCompose(old -> {
-                    requireUnbrokenLine(old.answer(), witness.answer());
+                    requireUnbrokenLine(old.answer(), witness);
                     return meetings.copyFillsOf(old).thenApply(copied -> witness);
                 }));
     }
@@ -35,7 +35,7 @@ record Takeover(Core core, Meetings meetings, Holder predecessor) {
         Async.detach(Async.map(
                         neighbours,
                         it -> Async.bestEffort(meetings.meet(it).thenAccept(met -> {
-                            if (met.votes() && met.answer().body().replaced().isPresent()) {
+                            if (met.votes() && meetings.replacedAccordingTo(met).isPresent()) {
                                 witness.complete(met);
                             }
                         })))
@@ -43,13 +43,13 @@ record Takeover(Core core, Meetings meetings, Holder predecessor) {
         return witness;
     }
 
-    private static void requireUnbrokenLine(Answer<PeerCalls.Known> old, Answer<PeerCalls.Known> witness) {
+    private void requireUnbrokenLine(Answer<PeerCalls.Known> old, Meetings.Met witness) {
         Optional<Term> last = Optional.of(old.voice().term());
         if (!old.body().replaced().equals(last) && Safeguard.PREDECESSOR_VOTED.holds()) {
             throw new Unavailable("its predecessor may have forgotten writes");
         }
         // A rival may have voted without the predecessor's knowledge, but then not without each neighbour's.
-        if (!witness.body().replaced().equals(last) && Safeguard.NO_HOLDER_BETWEEN.holds()) {
+        if (!meetings.replacedAccordingTo(witness).equals(last) && Safeguard.NO_HOLDER_BETWEEN.holds()) {
             throw new Unavailable("another node may have held its seat");
         }
     }

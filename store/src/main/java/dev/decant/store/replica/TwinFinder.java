@@ -5,11 +5,13 @@ import dev.decant.protocol.row.RowHead;
 import dev.decant.store.call.LogCalls;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
+import dev.decant.store.port.StoreLimits;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -24,14 +26,20 @@ final class TwinFinder {
 
     private final Snapshot snapshot;
     private final LogCalls.AskTwins ask;
+    private final int largeBytes;
     private final List<Integer> passed = new ArrayList<>();
 
     /** The places of the heads that this shard has logged, at a position that is not known yet. */
     private final Map<Key, List<Integer>> open = new LinkedHashMap<>();
 
-    TwinFinder(Snapshot snapshot, LogCalls.AskTwins ask) {
+    /** In bytes. The heads that come after a page of large rows get a no. */
+    private long roomForLargeRows;
+
+    TwinFinder(Snapshot snapshot, LogCalls.AskTwins ask, StoreLimits limits) {
         this.snapshot = snapshot;
         this.ask = ask;
+        largeBytes = limits.apartBytes();
+        roomForLargeRows = limits.pageBytes();
     }
 
     LogCalls.Twins find() {
@@ -39,7 +47,7 @@ final class TwinFinder {
         if (record.state() != ShardState.FILLED || !ask.passed().covers(record.trimmed())) {
             return LogCalls.Twins.NONE;
         }
-        for (int place = 0; place < ask.heads().size(); place++) {
+        for (int place = 0; place < ask.heads().size() && roomForLargeRows > 0; place++) {
             RowHead head = ask.heads().get(place);
             if (hasLogged(head)) {
                 open.computeIfAbsent(head.key(), first -> new ArrayList<>()).add(place);
@@ -59,9 +67,11 @@ final class TwinFinder {
 
     /** A row that a fill brought has no entry here, so no feed has learnt of it from this log. */
     private boolean hasLogged(RowHead head) {
-        return snapshot.rows()
-                .get(ask.shard(), head.key())
-                .filter(it -> it.logged() == StoredRow.Logged.NOW
+        Optional<StoredRow> found = snapshot.rows().get(ask.shard(), head.key());
+        roomForLargeRows -= found.map(it -> it.row().cell().length)
+                .filter(bytes -> bytes >= largeBytes)
+                .orElse(0);
+        return found.filter(it -> it.logged() == StoredRow.Logged.NOW
                         && it.row().isIntact()
                         && it.row().head().covers(head))
                 .isPresent();

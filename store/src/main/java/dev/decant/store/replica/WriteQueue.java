@@ -2,12 +2,10 @@ package dev.decant.store.replica;
 
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Unavailable;
-import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.format.Group;
 import dev.decant.store.port.DiskBatch;
-import dev.decant.store.port.Disks;
 import dev.decant.store.replica.PendingRows.Place;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -19,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -68,25 +65,13 @@ final class WriteQueue {
         long bytes;
     }
 
-    /** Of what the node holds, which leaves 3% of a disk of its own. Of the whole disk, other programs' files could forbid all writes. */
-    private static final int KEPT_SHARE = 32;
-
-    /** A compaction of large rows may write so much after it has been told to stop. A node that holds little keeps a quarter of what it holds. */
-    private static final long LEAST_KEPT_BYTES = 64 << 20;
-
-    private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
-
-    /** Beside clients, streams go in steps of this part of a page. A whole one would hold up the loop, and a sync, for too long. */
-    private static final int STEPS_IN_A_PAGE = 8;
-
-    /** The other sites together write several times as much as this one. */
-    private static final int STREAM_BYTES_A_CLIENTS_BYTE = 4;
-
     private final ReplicaContext context;
     private final GuardedDisk disk;
     private final ReplicaState state;
     private final PendingRows pending;
     private final RowRoom.Tenant room;
+    private final DiskReserve reserve;
+    private final ClientTraffic traffic;
     private final LogTail tail;
     private final Map<Kind, Lane> lanes = new EnumMap<>(Kind.class);
     private final Map<Long, CompletableFuture<?>> changes = new LinkedHashMap<>();
@@ -94,13 +79,7 @@ final class WriteQueue {
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private final Queue<Supplier<CompletableFuture<?>>> betweenSyncs = new ArrayDeque<>();
     private final List<Consumer<Commit>> listeners = new ArrayList<>();
-    private final Map<String, BacklogPace> paces = new LinkedHashMap<>();
-    private BooleanSupplier isVoting = () -> true;
     private long tracked;
-    private long clientsUntil;
-    private long countedSince;
-    private long keysCounted;
-    private long keysASecond;
     private boolean isBusy;
     private boolean isPumping;
     private boolean isPassengerTimed;
@@ -108,52 +87,26 @@ final class WriteQueue {
     /** How many of {@link #betweenSyncs} go before the next sync. Later ones wait for it, or they could starve clients. */
     private int turnsOwed;
 
-    WriteQueue(ReplicaContext context, GuardedDisk disk, ReplicaState state, PendingRows pending, RowRoom.Tenant room) {
+    WriteQueue(
+            ReplicaContext context,
+            GuardedDisk disk,
+            ReplicaState state,
+            PendingRows pending,
+            RowRoom.Tenant room,
+            DiskReserve reserve,
+            ClientTraffic traffic) {
         this.room = room;
+        this.reserve = reserve;
+        this.traffic = traffic;
         this.context = context;
         this.disk = disk;
         this.state = state;
         this.pending = pending;
         this.tail = new LogTail(state, context.limits());
-        this.clientsUntil = context.ports().loop().nanos();
-        this.countedSince = clientsUntil;
     }
 
     LogTail tail() {
         return tail;
-    }
-
-    /** A client has read or written a table's rows. */
-    void noteClient(int keys) {
-        if (!Group.isCatalog(state.group())) {
-            long now = context.ports().loop().nanos();
-            clientsUntil = now + context.limits().probeEvery().toNanos();
-            keysCounted += keys;
-            if (now - countedSince >= SECOND_NANOS) {
-                keysASecond = keysCounted * SECOND_NANOS / (now - countedSince);
-                keysCounted = 0;
-                countedSince = now;
-            }
-        }
-    }
-
-    BacklogPace paceOf(String site) {
-        return paces.computeIfAbsent(
-                site,
-                it -> new BacklogPace(context.ports().loop(), rowsInAStep(), () -> hasClients() ? keysASecond : 0));
-    }
-
-    private boolean hasClients() {
-        return context.ports().loop().nanos() - clientsUntil < 0;
-    }
-
-    /** How many rows one change of a stream should have at most. */
-    int streamRowsAtOnce() {
-        return hasClients() ? rowsInAStep() : Integer.MAX_VALUE;
-    }
-
-    int rowsInAStep() {
-        return Math.max(2, context.limits().keysAtOnce() / STEPS_IN_A_PAGE);
     }
 
     void afterEachSync(Consumer<Commit> listener) {
@@ -188,7 +141,7 @@ final class WriteQueue {
             Lane lane = lane(kind);
             disk.requireOpen();
             if (bytes > 0) {
-                requireRoom();
+                reserve.requireRoom();
                 if (lane.bytes > context.limits().queuedBytes()) {
                     throw new Unavailable("too many writes wait for its disk");
                 }
@@ -268,35 +221,6 @@ final class WriteQueue {
 
     private Lane lane(Kind kind) {
         return lanes.computeIfAbsent(kind, it -> new Lane());
-    }
-
-    /**
-     * Rows are refused before the disk is quite full, since a write that fails closes it, for reads too. The catalog's go on for
-     * longer: without leases nothing is read, and without facts no table is deleted.
-     */
-    void requireRoom() {
-        // A full node that has rebooted serves no read until it has the few rows that it lacks.
-        if (!hasRoom(isVoting.getAsBoolean())) {
-            throw new Unavailable(Reason.FULL, "its disk is full", null);
-        }
-    }
-
-    boolean hasRoom() {
-        return hasRoom(true);
-    }
-
-    /** @param keepsAll otherwise it keeps only half of its reserve, and nothing for a compaction that is slow to stop */
-    private boolean hasRoom(boolean keepsAll) {
-        Disks.Space space = context.ports().disks().space();
-        long least = context.limits().leastFreeBytes();
-        long forCompaction = Math.max(
-                keepsAll ? Math.min(LEAST_KEPT_BYTES, space.usedBytes() / 4) : 0, space.usedBytes() / KEPT_SHARE);
-        return space.freeBytes()
-                >= (Group.hasLines(state.group()) ? least / 8 : least + forCompaction) / (keepsAll ? 1 : 2);
-    }
-
-    void votesWhile(BooleanSupplier isVoting) {
-        this.isVoting = isVoting;
     }
 
     /** Runs the work while no sync is under way, so that the disk and the state agree. */
@@ -400,8 +324,7 @@ final class WriteQueue {
         List<Change> taken = new ArrayList<>();
         long page = context.limits().pageBytes();
         long ofClients = take(Kind.CLIENT, page, commit, taken);
-        long besideClients = Math.min(page, page / STEPS_IN_A_PAGE + 1 + STREAM_BYTES_A_CLIENTS_BYTE * ofClients);
-        take(Kind.STREAM, hasClients() ? besideClients : page, commit, taken);
+        take(Kind.STREAM, traffic.streamBytesBeside(ofClients), commit, taken);
         take(Kind.FILL, page, commit, taken);
         take(Kind.PASSENGER, page, commit, taken);
         arePassengersDue = false;
@@ -419,7 +342,7 @@ final class WriteQueue {
 
     /** A sync frees the loop between two turns. Large merges that have changed nothing must do so too. */
     private CompletableFuture<Void> giveWayAfter(Commit commit) {
-        return commit.amendedBytes() < context.limits().pageBytes() / STEPS_IN_A_PAGE
+        return commit.amendedBytes() < context.limits().pageBytes() / ClientTraffic.STEPS_IN_A_PAGE
                 ? Async.done()
                 : Async.sleep(context.ports().loop(), Duration.ofMillis(1));
     }

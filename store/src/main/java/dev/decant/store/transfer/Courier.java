@@ -166,9 +166,11 @@ final class Courier {
                 Math.min(MOST_NEAR_PARTS_AT_ONCE, 2 * (bench.ports().workers().cores() - 1.5)));
     }
 
+    /** A load has the mover's own priority, which is {@code SMALL} only for an urgent move. */
     private CompletableFuture<Void> restBefore(byte[] part, Turn turn) {
         Duration rest = load.pace()
-                        .filter(it -> it == WorkPriority.MOVE || it == WorkPriority.OUTRANKED)
+                        .filter(it ->
+                                it == WorkPriority.MOVE || it == WorkPriority.OUTRANKED || it == WorkPriority.SMALL)
                         .isPresent()
                 ? deliveries.bookPart(part.length, bench.ports().workers().cores())
                 : Duration.ZERO;

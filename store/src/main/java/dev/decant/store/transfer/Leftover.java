@@ -44,7 +44,7 @@ public final class Leftover {
         this.run = bench.run();
         this.carrier = carrier;
         this.salvage = salvage;
-        this.sparePieces = new SparePieces(bench);
+        this.sparePieces = SparePieces.ofReplica(bench);
     }
 
     /** One attempt. Says whether the folder may be deleted, which holds only for this turn of the loop. */

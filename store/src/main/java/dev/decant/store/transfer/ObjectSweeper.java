@@ -6,6 +6,7 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.archive.ArchiveNames;
 import dev.decant.store.call.Call;
+import dev.decant.store.catalog.BucketMarks;
 import dev.decant.store.catalog.NodeRegister;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
@@ -28,6 +29,7 @@ import java.util.stream.Collectors;
  * <p>A shard's objects go only once every replica of this site has purged it, and so has carried what it had, and none has a folder in
  * {@code aside/} that may refer to them. A tombstone goes first. It tells a disk that returns later that the objects are not lost, and lets
  * any replica delete what a late put has left. In every other case the objects stay, also if no replica knows their shard.
+ * They also stay while {@link BucketMarks} show another cluster, whose copies of these replicas may have purged nothing.
  */
 final class ObjectSweeper {
     private static final int SHARDS_AT_ONCE = 4;
@@ -46,17 +48,19 @@ final class ObjectSweeper {
     private final Archive archive;
     private final Salvage salvage;
     private final NodeRegister nodes;
+    private final BucketMarks marks;
     private final PeriodicTask rounds;
     private final Set<Shard> due = new TreeSet<>();
     private long listAt;
     private int failures;
 
-    ObjectSweeper(Workbench bench, Archive archive, Salvage salvage, NodeRegister nodes) {
+    ObjectSweeper(Workbench bench, Archive archive, Salvage salvage, NodeRegister nodes, BucketMarks marks) {
         this.bench = bench;
         this.run = bench.run();
         this.archive = archive;
         this.salvage = salvage;
         this.nodes = nodes;
+        this.marks = marks;
         // A node that starts does not load the bucket's client at once.
         this.listAt = bench.ports().loop().nanos()
                 + bench.limits().archiveSweepEvery().toNanos() / 8;
@@ -77,7 +81,7 @@ final class ObjectSweeper {
         rounds.hurry();
     }
 
-    /** For an erasure. Done once the bucket lists no object of these shards. */
+    /** For an erasure. Done once the bucket has no object of these shards, and no old version of one. */
     CompletableFuture<Void> empty(List<Shard> shards) {
         return Async.forEach(shards, 1, this::empty);
     }
@@ -157,26 +161,56 @@ final class ObjectSweeper {
                         throw new Unavailable("the bucket keeps objects of storage " + shard.storage()
                                 + " until every replica has purged it, and has no folder in aside/");
                     }
-                });
+                })
+                .thenCompose(emptied -> requireNoOldVersions(shard));
+    }
+
+    /** They are deleted only as objects would be, since they may be all that is left of an object that another replica needs. */
+    private CompletableFuture<Void> requireNoOldVersions(Shard shard) {
+        String folder = archive.names().folderOf(shard);
+        String kept = "the bucket has versioning, and keeps old versions of the objects in " + folder;
+        return archive.bucket()
+                .hasOldVersions(folder)
+                .thenCompose(had -> !had
+                        ? Async.done()
+                        : mayDelete(shard)
+                                .thenCompose(may -> may ? archive.bucket().deleteOldVersions(folder) : Async.done())
+                                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                                        Async.cause(failure) instanceof Unavailable cause
+                                                ? new Unavailable(kept + ": " + cause.getMessage())
+                                                : failure))
+                                .thenCompose(deleted -> archive.bucket().hasOldVersions(folder))
+                                .thenAccept(has -> {
+                                    if (has) {
+                                        throw new Unavailable(kept);
+                                    }
+                                }));
     }
 
     private CompletableFuture<Boolean> mayDelete(Shard shard) {
         String tombstone = ArchiveNames.tombstoneOf(archive.names().folderOf(shard));
-        return archive.bucket()
-                .get(tombstone, 0, 1)
-                .thenCompose(found -> found.isPresent() || !needsNoObject(shard)
-                        ? CompletableFuture.completedFuture(found.isPresent())
-                        : noneNeedsAnObject(shard)
-                                .thenCompose(none -> none
-                                        ? archive.bucket()
-                                                .put(tombstone, new byte[1])
-                                                .thenApply(put -> true)
-                                        : CompletableFuture.completedFuture(false)));
+        return archive.bucket().get(tombstone, 0, 1).thenCompose(found -> {
+            if (found.isPresent()) {
+                return requireNoOtherCluster().thenApply(alone -> true);
+            }
+            return noneNeedsAnObject(shard)
+                    .thenCompose(none -> !none
+                            ? CompletableFuture.completedFuture(false)
+                            : requireNoOtherCluster()
+                                    .thenCompose(alone -> archive.bucket().put(tombstone, new byte[1]))
+                                    .thenApply(put -> true));
+        });
+    }
+
+    private CompletableFuture<Void> requireNoOtherCluster() {
+        return marks.requireNoOther(archive.bucket(), archive.names().cluster(), bench.site());
     }
 
     /** Nothing is promised of a node that has been removed. */
     private CompletableFuture<Boolean> noneNeedsAnObject(Shard shard) {
-
+        if (!needsNoObject(shard)) {
+            return CompletableFuture.completedFuture(false);
+        }
         return Async.map(
                         run.roster().group().candidatesIn(bench.site()),
                         holder -> bench.quorums()
@@ -192,8 +226,10 @@ final class ObjectSweeper {
                 .thenApply(all -> !all.contains(false));
     }
 
+    /** The keys may lack the right to delete versions. Only an erasure has to wait for that. */
     private CompletableFuture<Void> delete(String folder, List<Bucket.Entry> objects) {
         return Async.forEach(objects, DELETES_AT_ONCE, it -> archive.bucket().delete(folder + it.name()))
+                .thenCompose(deleted -> Async.bestEffort(archive.bucket().deleteOldVersions(folder)))
                 .thenRun(() ->
                         bench.ports().events().record(Event.OBJECTS_DELETED, "", objects.size() + " in " + folder));
     }

@@ -185,9 +185,10 @@ final class PieceReceiver {
                         return true;
                     });
         }
-        return Async.forEach(
+        // All at once, so that they share ingests. Each key that the shard already has ends a parcel, and a rest
+        // follows each ingest.
+        return Async.map(
                         shipment.parcels(),
-                        1,
                         parcel -> run.load(shard, parcel, pace, () -> throughput.add(parcel.bytes()))
                                 .thenCompose(merged -> {
                                     asFiles[0] &= merged.isEmpty();

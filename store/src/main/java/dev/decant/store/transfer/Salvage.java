@@ -70,8 +70,9 @@ final class Salvage {
     private boolean isReplaced;
     private boolean mustStayEmpty;
 
-    private static final class Folder {
+    private final class Folder {
         final RemainsSnapshot rows;
+        final SparePieces spare;
         final Set<Shard> done = new HashSet<>();
         /** Sealed shards that have rows here, and wait for a mover. */
         final Set<Shard> unclaimed = new TreeSet<>();
@@ -86,6 +87,7 @@ final class Salvage {
 
         Folder(RemainsSnapshot rows) {
             this.rows = rows;
+            this.spare = SparePieces.ofRemains(bench, rows, () -> priorityOf(this));
         }
     }
 
@@ -283,11 +285,24 @@ final class Salvage {
             case ALL ->
                 carryAll(from, shard)
                         .exceptionallyCompose(failure -> sealLikeTheQuorum(shard)
-                                .thenCompose(looked -> CompletableFuture.failedFuture(failure)));
+                                .thenCompose(looked -> isSpare(from, shard))
+                                .thenCompose(isSpare -> isSpare
+                                        ? CompletableFuture.completedFuture(true)
+                                        : CompletableFuture.failedFuture(failure)));
             case UNHEARD -> hasNoJoinAhead ? carryUnheard(from, shard) : CompletableFuture.completedFuture(false);
             case FOR_A_JOIN -> CompletableFuture.completedFuture(hasNoJoinAhead);
             case NONE -> CompletableFuture.completedFuture(true);
         };
+    }
+
+    /**
+     * A shard takes no carry before its fill, and a collection's fill waits for this folder. What the other sites have logged for that
+     * shard by then has reached the quorum too.
+     */
+    private CompletableFuture<Boolean> isSpare(Folder from, Shard shard) {
+        return run.voice().voting() && run.shard(shard).state() == ShardState.UNFILLED
+                ? from.spare.areAllIn(shard)
+                : CompletableFuture.completedFuture(false);
     }
 
     /** The seal would come by the log, but only after rows for which there is no room. */

@@ -9,24 +9,53 @@ import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.format.Shard;
+import dev.decant.store.replica.RemainsSnapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
- * Tells whether a replaced replica's pieces of an unfinished fill are on a replica that votes too. It gives that none of them: they would be
+ * Tells whether the rows that a folder has of an unfilled shard are on replicas that vote too. It gives those none of them: they would be
  * logged, and so cross to the other sites, and reach feeds.
  */
 final class SparePieces {
+    private interface Pager {
+        CompletableFuture<KeyPage> page(Shard shard, KeySpan span, int bytes);
+    }
+
     private final Workbench bench;
+    private final Pager pager;
+    private final boolean needsQuorum;
+
     /** The first key of each shard that no voter was seen to have. */
     private final Map<Shard, Key> lacking = new HashMap<>();
 
-    SparePieces(Workbench bench) {
+    private SparePieces(Workbench bench, Pager pager, boolean needsQuorum) {
         this.bench = bench;
+        this.pager = pager;
+        this.needsQuorum = needsQuorum;
+    }
+
+    /** Of a replaced replica whose logged rows the quorum has. One voter will do for its pieces of a fill. */
+    static SparePieces ofReplica(Workbench bench) {
+        return new SparePieces(
+                bench,
+                (shard, span, bytes) -> bench.read(
+                        Optional.of(WorkPriority.REPAIR), snapshot -> Pages.page(snapshot, shard, span, bytes)),
+                false);
+    }
+
+    /** Of a folder that was set aside. Any of its rows may be a write, so a whole quorum must have each. */
+    static SparePieces ofRemains(Workbench bench, RemainsSnapshot rows, Supplier<WorkPriority> priority) {
+        return new SparePieces(
+                bench,
+                (shard, span, bytes) ->
+                        bench.work(Optional.of(priority.get()), () -> Pages.page(rows, shard, span, bytes)),
+                true);
     }
 
     /** While the row that was lacking still is, it reads no other, and so takes nothing from the fill. */
@@ -52,7 +81,7 @@ final class SparePieces {
 
     /** Gives the end of the span's first page, unless a row of that is lacking. */
     private CompletableFuture<Optional<Key>> compare(Shard shard, KeySpan span, int bytes) {
-        return bench.read(Optional.of(WorkPriority.REPAIR), snapshot -> Pages.page(snapshot, shard, span, bytes))
+        return pager.page(shard, span, bytes)
                 .thenCompose(page -> page.rows().isEmpty()
                         ? CompletableFuture.completedFuture(Optional.of(page.end()))
                         : compare(shard, page));
@@ -77,7 +106,9 @@ final class SparePieces {
                     Optional<Key> first = page.rows().stream()
                             .takeWhile(row -> row.key().compareTo(end) < 0)
                             .filter(row -> held.getOrDefault(row.key(), List.of()).stream()
-                                    .noneMatch(it -> it.covers(row.head())))
+                                            .filter(it -> it.covers(row.head()))
+                                            .count()
+                                    < (needsQuorum ? quorum.size() : 1))
                             .map(Row::key)
                             .findFirst();
                     first.ifPresent(key -> lacking.put(shard, key));

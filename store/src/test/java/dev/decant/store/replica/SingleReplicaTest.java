@@ -208,6 +208,24 @@ class SingleReplicaTest {
     }
 
     @Test
+    void besideClientsParcelsThatComeOneByOneShareIngestsToo() {
+        node.disk.syncTakes = Duration.ofMillis(5);
+        List<Row> rows = group.rows("k", 40, 5).stream()
+                .sorted(Comparator.comparing(Row::key))
+                .toList();
+        List<CompletableFuture<List<Row>>> loads = new ArrayList<>();
+        for (int i = 0; i < rows.size(); i += 2) {
+            read(SHARD, rows.subList(0, 1), true);
+            loads.add(node.run().load(SHARD, parcelOf(node.run(), rows.subList(i, i + 2)), PACED, () -> {}));
+            loop.pass(Duration.ofMillis(50));
+        }
+
+        assertThat(loop.await(Async.map(loads, it -> it))).allMatch(List::isEmpty);
+        assertThat(node.disk.ingests).isBetween(2, 6);
+        assertThat(rows).allMatch(it -> node.has(SHARD, it));
+    }
+
+    @Test
     void aGlanceTellsWhatTheWholeRowDoes() {
         Row claimed = group.row("claimed", 9);
         Row torn = new Row(Key.of("torn"), 77, claimed.cell());

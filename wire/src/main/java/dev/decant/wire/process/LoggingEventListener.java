@@ -67,7 +67,7 @@ public final class LoggingEventListener implements EventListener {
                     REMAINS_KEPT,
                     ARCHIVE_UNREADABLE,
                     REPLICAS_DIFFERED -> Level.ERROR;
-            case LEASE_LAPSED, HANDSHAKE_OUTWAITED, STEP_FAILED, ORDER_VOID -> Level.WARN;
+            case LEASE_LAPSED, HANDSHAKE_OUTWAITED, STEP_FAILED, ORDER_VOID, BUCKET_SHARED -> Level.WARN;
             case READ_REPAIRED,
                     REQUEST_REPEATED,
                     LOAD_OVERTAKEN,
