@@ -13,11 +13,13 @@ public enum FormatLevel implements Coded {
     V4(4),
     /** What builds up to adcda592 have added: files beside the loop, shared steps, backups and policies. */
     V5(5),
-    /** What 0.7.0 has added since. */
-    V6(6);
+    /** What release 0.7.0, which is f28e0940, reads. */
+    V6(6),
+    /** What 0.8.0 has added. */
+    V7(7);
 
     public static final FormatLevel OLDEST = V3;
-    public static final FormatLevel LATEST = V6;
+    public static final FormatLevel LATEST = V7;
 
     private final int code;
 
