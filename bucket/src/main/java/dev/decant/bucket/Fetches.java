@@ -1,6 +1,5 @@
 package dev.decant.bucket;
 
-import dev.decant.protocol.port.Unavailable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -30,18 +29,17 @@ final class Fetches {
     private static final long BETWEEN_PROBES_NANOS = Duration.ofMillis(250).toNanos();
 
     private final ThreadPoolExecutor threads = ThreadedBucket.pool("bucket-read", THREADS);
-    private final Function<Throwable, Unavailable> refusal;
     private final long patienceNanos;
     private final AtomicLong probedAt = new AtomicLong(System.nanoTime());
     private volatile long answeredAt = System.nanoTime();
     private volatile boolean isSilent;
 
-    Fetches(Duration timeout, Function<Throwable, Unavailable> refusal) {
+    Fetches(Duration timeout) {
         this.patienceNanos = Math.min(timeout.toNanos(), PATIENCE.toNanos());
-        this.refusal = refusal;
     }
 
-    Supplier<Optional<byte[]>> begin(int bytes, Callable<Optional<byte[]>> read) {
+    Supplier<Optional<byte[]>> begin(
+            int bytes, Function<Throwable, RuntimeException> refusal, Callable<Optional<byte[]>> read) {
         long began = System.nanoTime();
         long probed = probedAt.get();
         if (isSilent && (began - probed < BETWEEN_PROBES_NANOS || !probedAt.compareAndSet(probed, began))) {
@@ -61,10 +59,14 @@ final class Fetches {
             return answer;
         });
         threads.execute(task);
-        return () -> await(task, began, deadline);
+        return () -> await(task, began, deadline, refusal);
     }
 
-    private Optional<byte[]> await(FutureTask<Optional<byte[]>> task, long began, long deadline) {
+    private Optional<byte[]> await(
+            FutureTask<Optional<byte[]>> task,
+            long began,
+            long deadline,
+            Function<Throwable, RuntimeException> refusal) {
         try {
             return task.get(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException late) {

@@ -95,7 +95,7 @@ record FolderStore(Path root) implements ObjectStore {
     }
 
     @Override
-    public List<Bucket.Entry> list(String folder) throws IOException {
+    public Page<Bucket.Entry> list(String folder, List<String> from) throws IOException {
         requireRoot();
         List<Bucket.Entry> entries = new ArrayList<>();
         try (DirectoryStream<Path> files = Files.newDirectoryStream(root.resolve(folder))) {
@@ -106,7 +106,7 @@ record FolderStore(Path root) implements ObjectStore {
             // A folder without objects is not there.
         }
         requireRoot();
-        return entries;
+        return new Page<>(entries, Optional.empty());
     }
 
     private static Optional<Bucket.Entry> entryOf(Path file) throws IOException {
@@ -120,7 +120,7 @@ record FolderStore(Path root) implements ObjectStore {
     }
 
     @Override
-    public void delete(String name) throws IOException {
+    public boolean delete(String name) throws IOException {
         requireRoot();
         Files.deleteIfExists(root.resolve(name));
         try {
@@ -130,17 +130,18 @@ record FolderStore(Path root) implements ObjectStore {
         } catch (DirectoryNotEmptyException inUse) {
             // It stays, and so do those above it.
         }
-    }
-
-    @Override
-    public boolean hasOldVersions(String folder) throws IOException {
-        requireRoot();
         return false;
     }
 
     @Override
-    public void deleteOldVersions(String folder) throws IOException {
+    public Page<Version> versions(String folder, List<String> from) throws IOException {
         requireRoot();
+        return new Page<>(List.of(), Optional.empty());
+    }
+
+    @Override
+    public void delete(Version version) throws IOException {
+        throw new IOException("a folder has no versions");
     }
 
     private void requireRoot() throws IOException {

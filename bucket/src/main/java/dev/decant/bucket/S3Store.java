@@ -1,6 +1,9 @@
 package dev.decant.bucket;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.decant.store.port.Bucket;
+import dev.decant.store.port.DamagedObject;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -10,11 +13,13 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashSet;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -23,16 +28,19 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3Configuration;
 import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
-import software.amazon.awssdk.services.s3.model.ObjectVersion;
+import software.amazon.awssdk.services.s3.model.ObjectStorageClass;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
@@ -42,15 +50,21 @@ import software.amazon.awssdk.services.s3.presigner.S3Presigner;
  */
 final class S3Store implements ObjectStore {
     private static final int RANGE_NOT_SATISFIABLE = 416;
-    private static final String NO_OBJECT = "no-object";
 
-    /** The id of a version that was put without versioning. */
-    private static final String UNVERSIONED = "null";
+    /** The classes whose objects are listed, and cannot be read. */
+    private static final Set<ObjectStorageClass> OFFLINE =
+            EnumSet.of(ObjectStorageClass.GLACIER, ObjectStorageClass.DEEP_ARCHIVE);
 
-    private record Version(String key, String id) {}
+    /** How stores refuse a call that they lack, or that the keys may not make. */
+    private static final Set<Integer> NO_SUCH_CALL = Set.of(400, 403, 404, 405, 501);
 
-    /** @param markers they have no bytes, and stand for deletions */
-    private record Versions(List<Version> old, List<Version> markers) {}
+    private static final class BrokenAnswer extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        BrokenAnswer(String how) {
+            super(how);
+        }
+    }
 
     static {
         // By default the JDK keeps five connections to a host, and an archive's other reads would each open a new one.
@@ -135,14 +149,16 @@ final class S3Store implements ObjectStore {
 
     @Override
     public Optional<byte[]> get(String name, long offset, int length) throws IOException {
+        ByteRange range = new ByteRange(offset, length);
         return call(() -> {
             try {
-                return Optional.of(client.getObjectAsBytes(get -> get.bucket(config.bucket())
-                                .key(name)
-                                .range("bytes=" + offset + "-" + (offset + length - 1)))
-                        .asByteArrayUnsafe());
+                return Optional.of(client.getObject(
+                        get -> get.bucket(config.bucket()).key(name).range(range.header()),
+                        (head, body) -> read(range, head, body)));
             } catch (NoSuchKeyException absent) {
                 return Optional.empty();
+            } catch (InvalidObjectStateException offline) {
+                throw DamagedObject.frozen(name);
             } catch (S3Exception e) {
                 if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
                     return Optional.of(new byte[0]);
@@ -152,98 +168,120 @@ final class S3Store implements ObjectStore {
         });
     }
 
+    /** The JDK ends a body whose connection has closed without an error, and the SDK does not count its bytes. */
+    private static byte[] read(ByteRange range, GetObjectResponse head, AbortableInputStream body) throws IOException {
+        OptionalInt announced = range.bytesIn(
+                head.sdkHttpResponse().statusCode(),
+                head.contentRange(),
+                requireNonNullElse(head.contentLength(), -1L));
+        if (announced.isEmpty()) {
+            body.abort();
+            throw new BrokenAnswer("it answers with another range than was asked for");
+        }
+        byte[] bytes = new byte[announced.getAsInt()];
+        if (body.readNBytes(bytes, 0, bytes.length) != bytes.length) {
+            throw new BrokenAnswer("its answer is cut short");
+        }
+        return bytes;
+    }
+
     @Override
     public Optional<byte[]> fetch(String name, long offset, int length) throws IOException {
-        Optional<byte[]> whole = call(() -> links.get(name, offset, length));
+        Optional<byte[]> whole = call(() -> links.get(name, new ByteRange(offset, length)));
         return whole.isPresent() ? whole : get(name, offset, length);
     }
 
     @Override
-    public List<Bucket.Entry> list(String folder) throws IOException {
+    public Page<Bucket.Entry> list(String folder, List<String> from) throws IOException {
         return call(() -> {
+            ListObjectsV2Response page = client.listObjectsV2(list ->
+                    list.bucket(config.bucket()).prefix(folder).delimiter("/").continuationToken(partOf(from, 0)));
             List<Bucket.Entry> entries = new ArrayList<>();
-            for (ListObjectsV2Response page : client.listObjectsV2Paginator(
-                    list -> list.bucket(config.bucket()).prefix(folder).delimiter("/"))) {
-                page.contents()
-                        .forEach(it -> entries.add(new Bucket.Entry(it.key().substring(folder.length()), it.size())));
-                page.commonPrefixes()
-                        .forEach(it -> entries.add(new Bucket.Entry(it.prefix().substring(folder.length()), 0)));
-            }
+            page.contents()
+                    .forEach(it -> entries.add(new Bucket.Entry(
+                            within(folder, it.key()), it.size(), OFFLINE.contains(it.storageClass()))));
+            page.commonPrefixes().forEach(it -> entries.add(new Bucket.Entry(within(folder, it.prefix()), 0)));
             // Some stores keep an object that stands for the folder itself.
             entries.removeIf(it -> it.name().isEmpty());
-            return entries;
+            return new Page<>(entries, next(page.isTruncated(), page.nextContinuationToken(), null));
         });
     }
 
-    @Override
-    public void delete(String name) throws IOException {
-        call(() -> client.deleteObject(delete -> delete.bucket(config.bucket()).key(name)));
+    private static @Nullable String partOf(List<String> from, int index) {
+        return index < from.size() ? from.get(index) : null;
     }
 
-    @Override
-    public boolean hasOldVersions(String folder) throws IOException {
-        Optional<Boolean> listed = call(() -> {
-            try {
-                return Optional.of(!versionsIn(folder).old.isEmpty());
-            } catch (S3Exception e) {
-                if (e.statusCode() < HttpURLConnection.HTTP_INTERNAL_ERROR
-                        || e.statusCode() == HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
-                    return Optional.empty();
-                }
-                throw e;
-            }
-        });
-        if (listed.isEmpty() && hasEverKeptVersions(folder)) {
-            throw new IOException("it has versioning, and refuses to list the old versions that it keeps");
+    private static String within(String folder, String name) {
+        if (!name.startsWith(folder)) {
+            throw new BrokenAnswer("it lists another folder than was asked for");
         }
-        return listed.orElse(false);
+        return name.substring(folder.length());
     }
 
-    /**
-     * For keys without the right to list versions, and stores without that call. Once a bucket has had versioning, it answers every
-     * deletion with a marker, also if there is no such object.
-     */
-    private boolean hasEverKeptVersions(String folder) throws IOException {
+    /** The SDK takes an empty body for a page without objects, and a page without a token for the last. */
+    private static Optional<List<String>> next(
+            @Nullable Boolean isTruncated, @Nullable String token, @Nullable String version) {
+        if (isTruncated == null) {
+            throw new BrokenAnswer("its listing does not say whether it is whole");
+        } else if (!isTruncated) {
+            return Optional.empty();
+        } else if (token == null || token.isEmpty()) {
+            throw new BrokenAnswer("its listing does not say where it goes on, as ListObjectsV2 must");
+        }
+        return Optional.of(version == null || version.isEmpty() ? List.of(token) : List.of(token, version));
+    }
+
+    @Override
+    public boolean delete(String name) throws IOException {
         DeleteObjectResponse answer = call(() ->
-                client.deleteObject(delete -> delete.bucket(config.bucket()).key(folder + NO_OBJECT)));
+                client.deleteObject(delete -> delete.bucket(config.bucket()).key(name)));
         return Boolean.TRUE.equals(answer.deleteMarker()) || answer.versionId() != null;
     }
 
-    /** The markers go last, or the versions that they hide would be objects again. */
     @Override
-    public void deleteOldVersions(String folder) throws IOException {
-        Versions versions = call(() -> versionsIn(folder));
-        for (List<Version> some : List.of(versions.old, versions.markers)) {
-            for (Version version : some) {
-                call(() -> client.deleteObject(delete ->
-                        delete.bucket(config.bucket()).key(version.key).versionId(version.id)));
-            }
+    public Page<Version> versions(String folder, List<String> from) throws IOException {
+        int[] refusal = {0};
+        try {
+            return call(() -> {
+                try {
+                    return versionsIn(folder, from);
+                } catch (S3Exception e) {
+                    refusal[0] = e.statusCode();
+                    throw e;
+                }
+            });
+        } catch (IOException failure) {
+            throw NO_SUCH_CALL.contains(refusal[0])
+                    ? new NoVersionListing(String.valueOf(failure.getMessage()))
+                    : failure;
         }
     }
 
-    /** SeaweedFS calls what was put before versioning began the latest version, also beside a later one. */
-    private Versions versionsIn(String folder) {
-        List<ObjectVersion> stored = new ArrayList<>();
-        List<Version> markers = new ArrayList<>();
-        Set<String> replaced = new HashSet<>();
-        for (ListObjectVersionsResponse page : client.listObjectVersionsPaginator(
-                list -> list.bucket(config.bucket()).prefix(folder))) {
-            stored.addAll(page.versions());
-            page.versions().stream()
-                    .filter(it -> Boolean.TRUE.equals(it.isLatest()) && !UNVERSIONED.equals(it.versionId()))
-                    .forEach(it -> replaced.add(it.key()));
-            page.deleteMarkers().stream()
-                    .filter(it -> Boolean.TRUE.equals(it.isLatest()))
-                    .forEach(it -> replaced.add(it.key()));
-            page.deleteMarkers().forEach(it -> markers.add(new Version(it.key(), it.versionId())));
-        }
-        return new Versions(
-                stored.stream()
-                        .filter(it -> Boolean.FALSE.equals(it.isLatest())
-                                || (UNVERSIONED.equals(it.versionId()) && replaced.contains(it.key())))
-                        .map(it -> new Version(it.key(), it.versionId()))
-                        .toList(),
-                markers);
+    private Page<Version> versionsIn(String folder, List<String> from) {
+        ListObjectVersionsResponse page = client.listObjectVersions(list -> list.bucket(config.bucket())
+                .prefix(folder)
+                .keyMarker(partOf(from, 0))
+                .versionIdMarker(partOf(from, 1)));
+        List<Version> versions = new ArrayList<>();
+        page.versions().forEach(it -> versions.add(versionOf(folder, it.key(), it.versionId(), it.isLatest(), false)));
+        page.deleteMarkers()
+                .forEach(it -> versions.add(versionOf(folder, it.key(), it.versionId(), it.isLatest(), true)));
+        return new Page<>(versions, next(page.isTruncated(), page.nextKeyMarker(), page.nextVersionIdMarker()));
+    }
+
+    private static Version versionOf(
+            String folder, String name, @Nullable String id, @Nullable Boolean isLatest, boolean isMarker) {
+        return new Version(
+                folder + within(folder, name),
+                requireNonNullElse(id, OldVersions.UNVERSIONED),
+                !Boolean.FALSE.equals(isLatest),
+                isMarker);
+    }
+
+    @Override
+    public void delete(Version version) throws IOException {
+        call(() -> client.deleteObject(
+                delete -> delete.bucket(config.bucket()).key(version.name()).versionId(version.id())));
     }
 
     /** A store's own words may repeat the request's key, so only its code is passed on. */
@@ -256,12 +294,17 @@ final class S3Store implements ObjectStore {
                     : refusal.awsErrorDetails().errorCode();
             throw new IOException("it answers " + refusal.statusCode()
                     + (code != null && code.matches("([A-Z][a-z]+){1,8}") ? " " + code : ""));
+        } catch (DamagedObject frozen) {
+            throw frozen;
         } catch (RuntimeException failure) {
             Throwable root = failure;
             while (root.getCause() != null) {
                 root = root.getCause();
             }
-            throw new IOException("no answer: " + root.getClass().getSimpleName());
+            throw new IOException(
+                    root instanceof BrokenAnswer
+                            ? root.getMessage()
+                            : "no answer: " + root.getClass().getSimpleName());
         }
     }
 }

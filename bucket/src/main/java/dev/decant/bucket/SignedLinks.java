@@ -8,6 +8,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
@@ -17,7 +18,6 @@ import software.amazon.awssdk.services.s3.presigner.S3Presigner;
  * own path takes several times their CPU. A link names the access key, so no message may show it.
  */
 final class SignedLinks {
-    private static final int PARTIAL_CONTENT = 206;
     private static final int MOST_LINKS = 4096;
     private static final Duration USED_FOR = Duration.ofMinutes(10);
 
@@ -35,17 +35,21 @@ final class SignedLinks {
     }
 
     /** Empty at any answer but all of that range. The SDK then has to ask again, and to say what that means. */
-    Optional<byte[]> get(String name, long offset, int length) {
+    Optional<byte[]> get(String name, ByteRange range) {
         HttpURLConnection connection = connector.apply(linkTo(name));
-        connection.setRequestProperty("Range", "bytes=" + offset + "-" + (offset + length - 1));
+        connection.setRequestProperty("Range", range.header());
         try {
-            if (connection.getResponseCode() != PARTIAL_CONTENT || connection.getContentLengthLong() != length) {
+            OptionalInt announced = range.bytesIn(
+                    connection.getResponseCode(),
+                    connection.getHeaderField("Content-Range"),
+                    connection.getContentLengthLong());
+            if (announced.isEmpty()) {
                 connection.disconnect();
                 return Optional.empty();
             }
             try (InputStream in = connection.getInputStream()) {
-                byte[] bytes = new byte[length];
-                return in.readNBytes(bytes, 0, length) == length ? Optional.of(bytes) : Optional.empty();
+                byte[] bytes = new byte[announced.getAsInt()];
+                return in.readNBytes(bytes, 0, bytes.length) == bytes.length ? Optional.of(bytes) : Optional.empty();
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -1,20 +1,27 @@
 package dev.decant.bucket;
 
+import dev.decant.bucket.ObjectStore.Page;
+import dev.decant.bucket.ObjectStore.Version;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.port.Bucket;
+import dev.decant.store.port.DamagedObject;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes an {@link ObjectStore}'s calls on threads of their own, so that a bucket which hangs holds up nothing else. */
 final class ThreadedBucket implements Bucket {
     private static final int THREADS = 16;
+    private static final String NO_OBJECT = "no-object";
     private static final Pattern PATH = Pattern.compile("([a-z0-9][a-z0-9_.:-]*+/?)*+");
 
     private interface Work<T> {
@@ -43,7 +51,7 @@ final class ThreadedBucket implements Bucket {
         this.timeout = timeout;
         this.loop = loop;
         this.threads = pool("bucket", THREADS);
-        this.fetches = new Fetches(timeout, this::refusal);
+        this.fetches = new Fetches(timeout);
     }
 
     static ThreadPoolExecutor pool(String name, int threads) {
@@ -60,7 +68,7 @@ final class ThreadedBucket implements Bucket {
 
     @Override
     public Supplier<Optional<byte[]>> fetch(String object, long offset, int length) {
-        return fetches.begin(length, () -> {
+        return fetches.begin(length, failure -> refusal(object, failure), () -> {
             if (!PATH.matcher(object).matches()) {
                 throw new IOException("it can have no object " + object);
             }
@@ -84,35 +92,92 @@ final class ThreadedBucket implements Bucket {
 
     @Override
     public CompletableFuture<List<Entry>> list(String folder) {
-        return call(
-                folder,
-                store -> store.list(folder).stream()
+        return this.<Entry>allPages(folder, from -> store -> store.list(folder, from))
+                .thenApply(all -> all.stream()
                         .filter(it -> PATH.matcher(it.name()).matches())
                         .sorted(Comparator.comparing(Entry::name))
                         .toList());
     }
 
+    /** A call for each page, as no timeout is long enough for every listing. */
+    private <T> CompletableFuture<List<T>> allPages(String folder, Function<List<String>, Work<Page<T>>> pageFrom) {
+        Listing<T> listing = new Listing<>(folder, pageFrom);
+        listing.ask(List.of());
+        return listing.all;
+    }
+
+    private final class Listing<T> {
+        private final String folder;
+        private final Function<List<String>, Work<Page<T>>> pageFrom;
+        private final List<T> items = new ArrayList<>();
+        private final Set<List<String>> asked = new HashSet<>();
+        private final CompletableFuture<List<T>> all = new CompletableFuture<>();
+
+        Listing(String folder, Function<List<String>, Work<Page<T>>> pageFrom) {
+            this.folder = folder;
+            this.pageFrom = pageFrom;
+        }
+
+        void ask(List<String> from) {
+            if (!asked.add(from)) {
+                all.completeExceptionally(refusal(folder, new IOException("its listing goes in a circle")));
+                return;
+            }
+            Async.whenEnded(call(folder, pageFrom.apply(from)), (page, failure) -> {
+                if (page == null) {
+                    all.completeExceptionally(failure);
+                } else {
+                    items.addAll(page.items());
+                    page.next().ifPresentOrElse(this::ask, () -> all.complete(items));
+                }
+            });
+        }
+    }
+
     @Override
     public CompletableFuture<Void> delete(String object) {
-        return call(object, store -> {
-                    store.delete(object);
-                    return object;
-                })
-                .thenAccept(deleted -> {});
+        return call(object, store -> store.delete(object)).thenAccept(leftMarker -> {});
     }
 
     @Override
     public CompletableFuture<Boolean> hasOldVersions(String folder) {
-        return call(folder, store -> store.hasOldVersions(folder));
+        return oldVersions(folder).thenApply(old -> !old.withBytes().isEmpty());
     }
 
+    /** The markers go last, or the versions that they hide would be objects again. */
     @Override
     public CompletableFuture<Void> deleteOldVersions(String folder) {
-        return call(folder, store -> {
-                    store.deleteOldVersions(folder);
-                    return folder;
-                })
-                .thenAccept(deleted -> {});
+        return oldVersions(folder)
+                .thenCompose(old -> deleteAll(old.withBytes()).thenCompose(deleted -> deleteAll(old.markers())));
+    }
+
+    private CompletableFuture<OldVersions> oldVersions(String folder) {
+        return this.<Version>allPages(folder, from -> store -> versionsIn(store, folder, from))
+                .thenApply(all -> OldVersions.among(all.stream()
+                        .filter(it -> PATH.matcher(it.name()).matches())
+                        .toList()));
+    }
+
+    /** A store that lists no versions has none only if it has never had versioning, which a deletion shows. */
+    private static Page<Version> versionsIn(ObjectStore store, String folder, List<String> from) throws IOException {
+        try {
+            return store.versions(folder, from);
+        } catch (ObjectStore.NoVersionListing refused) {
+            if (!from.isEmpty() || store.delete(folder + NO_OBJECT)) {
+                throw new IOException("it has versioning, and refuses to list the old versions that it keeps");
+            }
+            return new Page<>(List.of(), Optional.empty());
+        }
+    }
+
+    private CompletableFuture<Void> deleteAll(List<Version> versions) {
+        return Async.forEach(
+                versions,
+                1,
+                it -> call(it.name(), store -> {
+                    store.delete(it);
+                    return it;
+                }));
     }
 
     private synchronized ObjectStore store() {
@@ -144,15 +209,17 @@ final class ThreadedBucket implements Bucket {
                 if (failure == null) {
                     answer.complete(result);
                 } else {
-                    answer.completeExceptionally(refusal(failure));
+                    answer.completeExceptionally(refusal(path, failure));
                 }
             });
         });
         return answer;
     }
 
-    private Unavailable refusal(Throwable failure) {
-        return new Unavailable("bucket " + name + ": " + describe(failure));
+    private RuntimeException refusal(String path, Throwable failure) {
+        return failure instanceof DamagedObject frozen
+                ? frozen
+                : new Unavailable("bucket " + name + ": " + describe(failure) + ", for " + path);
     }
 
     private String describe(Throwable failure) {

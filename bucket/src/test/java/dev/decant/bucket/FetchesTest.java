@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -16,16 +17,17 @@ import org.junit.jupiter.api.Test;
 class FetchesTest {
     @Test
     void whileTheBucketIsSilentOnlyProbesReachItAndTheFirstAnswerEndsThat() {
-        Fetches fetches =
-                new Fetches(Duration.ofMillis(500), failure -> new Unavailable(String.valueOf(failure.getMessage())));
+        Fetches fetches = new Fetches(Duration.ofMillis(500));
+        Function<Throwable, RuntimeException> refusal =
+                failure -> new Unavailable(String.valueOf(failure.getMessage()));
         CompletableFuture<Optional<byte[]>> answer = new CompletableFuture<>();
-        assertThatThrownBy(fetches.begin(1, answer::join)::get)
+        assertThatThrownBy(fetches.begin(1, refusal, answer::join)::get)
                 .isInstanceOf(Unavailable.class)
                 .hasMessage("it does not answer");
 
         AtomicInteger sent = new AtomicInteger();
         List<Supplier<Optional<byte[]>>> later = IntStream.range(0, 1_000)
-                .mapToObj(it -> fetches.begin(1, () -> {
+                .mapToObj(it -> fetches.begin(1, refusal, () -> {
                     sent.incrementAndGet();
                     return answer.join();
                 }))
@@ -35,7 +37,7 @@ class FetchesTest {
 
         answer.complete(Optional.of(new byte[1]));
         // A probe is due again by now, as the last one has been waited for.
-        assertThat(fetches.begin(1, answer::join).get()).isPresent();
-        assertThat(fetches.begin(1, answer::join).get()).isPresent();
+        assertThat(fetches.begin(1, refusal, answer::join).get()).isPresent();
+        assertThat(fetches.begin(1, refusal, answer::join).get()).isPresent();
     }
 }

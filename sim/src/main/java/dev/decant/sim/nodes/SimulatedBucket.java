@@ -9,6 +9,7 @@ import dev.decant.store.archive.BlockReader;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.Bucket;
 import dev.decant.store.port.Buckets;
+import dev.decant.store.port.DamagedObject;
 import dev.decant.store.port.DiskSnapshot;
 import dev.decant.store.replica.ReplicaSnapshot;
 import java.time.Duration;
@@ -42,6 +43,12 @@ public final class SimulatedBucket {
     private NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final Set<String> spoiled = new TreeSet<>();
     private final Set<String> hidden = new TreeSet<>();
+    private final Set<String> frozen = new TreeSet<>();
+    private final Set<String> failing = new TreeSet<>();
+
+    /** What calls reach in place of the bucket. */
+    private @Nullable NavigableMap<String, byte[]> standIn;
+
     private Duration slowest = Duration.ofMillis(20);
     private double failures;
     private boolean isDown;
@@ -105,7 +112,34 @@ public final class SimulatedBucket {
 
     /** As another cluster would. */
     public void plant(String name) {
-        objects.put(name, new byte[1]);
+        plant(name, new byte[1]);
+    }
+
+    public void plant(String name, byte[] bytes) {
+        objects.put(name, bytes.clone());
+    }
+
+    public byte[] bytesOf(String name) {
+        return Objects.requireNonNull(objects.get(name)).clone();
+    }
+
+    /** Calls reach an empty bucket, like a mount point without its volume, until {@link #mount}. Checkers still see the real one. */
+    public void unmount() {
+        standIn = new TreeMap<>();
+    }
+
+    /** Calls reach another world's bucket, until {@link #mount}. */
+    public void mistakeFor(SimulatedBucket other) {
+        standIn = other.objects;
+    }
+
+    /** What was put into the stand-in is out of reach from now on. */
+    public void mount() {
+        standIn = null;
+    }
+
+    private NavigableMap<String, byte[]> reached() {
+        return standIn == null ? objects : standIn;
     }
 
     /** How many of backups and archives have landed. */
@@ -142,7 +176,15 @@ public final class SimulatedBucket {
     }
 
     private boolean remove(String name) {
-        return objects.remove(name) != null && keepsVersions && versions.add(name);
+        mend(name);
+        return reached().remove(name) != null && standIn == null && keepsVersions && versions.add(name);
+    }
+
+    private void mend(String name) {
+        if (standIn == null) {
+            frozen.remove(name);
+            failing.remove(name);
+        }
     }
 
     public void showAll() {
@@ -161,7 +203,24 @@ public final class SimulatedBucket {
         bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
     }
 
-    /** Whether the text names an object that was lost or damaged here, as opposed to one that Decant has deleted or never put. */
+    /** It is listed as frozen, and reads say so, until it is put again. */
+    public void freeze(String name) {
+        spoiled.add(name);
+        frozen.add(name);
+    }
+
+    /** It is listed as ever, and every read of it fails as in an outage, until it is put again. */
+    public void failAlways(String name) {
+        spoiled.add(name);
+        failing.add(name);
+    }
+
+    /** Whether it is there, and neither frozen nor failing. */
+    public boolean serves(String name) {
+        return objects.containsKey(name) && !frozen.contains(name) && !failing.contains(name);
+    }
+
+    /** Whether the text names an object that was spoiled here, as opposed to one that Decant has deleted or never put. */
     public boolean explains(String failure) {
         return spoiled.stream().anyMatch(failure::contains);
     }
@@ -174,7 +233,26 @@ public final class SimulatedBucket {
         return new Buckets(new TreeMap<>(Map.of(NAME, new Client(machine, workers))), Buckets.NONE.compressor());
     }
 
-    private Optional<byte[]> rangeOf(String name, long offset, int length) {
+    private static Unavailable refusal(String why, String name) {
+        return new Unavailable("bucket " + NAME + ": " + why + ", for " + name);
+    }
+
+    /** The answer is settled now, and told when it is asked for. */
+    private Supplier<Optional<byte[]>> read(String name, long offset, int length) {
+        Optional<byte[]> got = rangeOf(reached(), name, offset, length);
+        boolean isFrozen = got.isPresent() && frozen.contains(name);
+        boolean fails = got.isPresent() && failing.contains(name);
+        return () -> {
+            if (isFrozen) {
+                throw DamagedObject.frozen(name);
+            } else if (fails) {
+                throw refusal("it answers 500", name);
+            }
+            return got;
+        };
+    }
+
+    private static Optional<byte[]> rangeOf(Map<String, byte[]> objects, String name, long offset, int length) {
         return Optional.ofNullable(objects.get(name))
                 .map(it -> Arrays.copyOfRange(
                         it, (int) Math.min(it.length, offset), (int) Math.min(it.length, offset + length)));
@@ -192,17 +270,17 @@ public final class SimulatedBucket {
             }
         };
         BlockReader.Source source = (name, offset, length) ->
-                () -> name.contains("/purged/") ? Optional.of(new byte[1]) : rangeOf(name, offset, length);
+                () -> name.contains("/purged/") ? Optional.of(new byte[1]) : rangeOf(objects, name, offset, length);
         return ReplicaSnapshot.withBlocks(disk, new BlockReader(source, Buckets.NONE.compressor(), lenient));
     }
 
     private List<Bucket.Entry> entriesIn(String folder) {
-        return objects.subMap(folder, folder + Character.MAX_VALUE).entrySet().stream()
+        return reached().subMap(folder, folder + Character.MAX_VALUE).entrySet().stream()
                 .map(it -> {
                     String name = it.getKey().substring(folder.length());
                     return name.contains("/")
                             ? new Bucket.Entry(name.substring(0, name.indexOf('/') + 1), 0)
-                            : new Bucket.Entry(name, it.getValue().length);
+                            : new Bucket.Entry(name, it.getValue().length, frozen.contains(it.getKey()));
                 })
                 .distinct()
                 .toList();
@@ -221,8 +299,9 @@ public final class SimulatedBucket {
         @Override
         public CompletableFuture<Void> put(String name, byte[] bytes) {
             unanswered.merge(name, 1, Integer::sum);
-            return call(() -> {
-                        objects.put(name, bytes.clone());
+            return call(name, () -> {
+                        reached().put(name, bytes.clone());
+                        mend(name);
                         puts += name.startsWith(MARKS) ? 0 : 1;
                         return puts;
                     })
@@ -232,54 +311,55 @@ public final class SimulatedBucket {
 
         @Override
         public CompletableFuture<Optional<byte[]>> get(String name, long offset, int length) {
-            return call(() -> rangeOf(name, offset, length));
+            return call(name, () -> read(name, offset, length)).thenApply(Supplier::get);
         }
 
         /** A simulated worker does not wait, so it takes no time. */
         @Override
         public Supplier<Optional<byte[]>> fetch(String name, long offset, int length) {
-            Optional<byte[]> got = hidden.contains(name) ? Optional.empty() : rangeOf(name, offset, length);
+            Supplier<Optional<byte[]>> got = hidden.contains(name) ? Optional::empty : read(name, offset, length);
             boolean fails = isDown || random.chance(failures);
 
             return () -> {
                 Objects.requireNonNull(workers).expectOffTheLoop();
                 if (fails) {
-                    throw new Unavailable("bucket " + NAME + ": no answer");
+                    throw refusal("no answer", name);
                 }
-                return got;
+                return got.get();
             };
         }
 
         @Override
         public CompletableFuture<List<Entry>> list(String folder) {
-            return call(() -> entriesIn(folder));
+            return call(folder, () -> entriesIn(folder));
         }
 
         @Override
         public CompletableFuture<Void> delete(String name) {
             if (refusesDeletes) {
-                return forbidden();
+                return forbidden(name);
             }
-            return call(() -> remove(name)).thenAccept(deleted -> {});
+            return call(name, () -> remove(name)).thenAccept(deleted -> {});
         }
 
         @Override
         public CompletableFuture<Boolean> hasOldVersions(String folder) {
-            return call(() -> versions.stream().anyMatch(it -> it.startsWith(folder)));
+            return call(folder, () -> standIn == null && versions.stream().anyMatch(it -> it.startsWith(folder)));
         }
 
         @Override
         public CompletableFuture<Void> deleteOldVersions(String folder) {
             return locksVersions
-                    ? forbidden()
-                    : call(() -> versions.removeIf(it -> it.startsWith(folder))).thenAccept(deleted -> {});
+                    ? forbidden(folder)
+                    : call(folder, () -> standIn == null && versions.removeIf(it -> it.startsWith(folder)))
+                            .thenAccept(deleted -> {});
         }
 
-        private static CompletableFuture<Void> forbidden() {
-            return CompletableFuture.failedFuture(new Unavailable("bucket " + NAME + ": it answers 403"));
+        private static CompletableFuture<Void> forbidden(String name) {
+            return CompletableFuture.failedFuture(refusal("it answers 403", name));
         }
 
-        private <T> CompletableFuture<T> call(Supplier<T> effect) {
+        private <T> CompletableFuture<T> call(String name, Supplier<T> effect) {
             CompletableFuture<T> answer = new CompletableFuture<>();
             timeline.after(random.between(LEAST, slowest), () -> {
                 Runnable end;
@@ -289,7 +369,7 @@ public final class SimulatedBucket {
                             var unused = effect.get();
                         });
                     }
-                    end = () -> answer.completeExceptionally(new Unavailable("bucket " + NAME + ": no answer"));
+                    end = () -> answer.completeExceptionally(refusal("no answer", name));
                 } else {
                     T result = effect.get();
                     end = () -> answer.complete(result);

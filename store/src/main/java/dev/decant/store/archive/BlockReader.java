@@ -73,6 +73,8 @@ public final class BlockReader {
             }
         } catch (Unavailable failure) {
             throw reported(failure);
+        } catch (DamagedObject frozen) {
+            throw reported(new Unavailable(String.valueOf(frozen.getMessage())));
         }
         if (!listener.foundDeleted(name)) {
             throw new Unavailable("the object " + name + " was deleted, as its copy has been purged");

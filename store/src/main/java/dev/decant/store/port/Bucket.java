@@ -8,16 +8,21 @@ import java.util.function.Supplier;
 /**
  * A store of objects outside the cluster, which every site reaches. Its futures end on the loop, and within a timeout.
  *
- * <p>Every failure is an {@link dev.decant.protocol.port.Unavailable}, whose message has no keys in it. A call that has failed may still
- * take effect, however late, so a name must never be used for two contents. An object may be lost or damaged at any time, so whoever
- * reads one checks it.
+ * <p>An answer is whole, or the call fails. A failure is an {@link dev.decant.protocol.port.Unavailable}, whose message names the object
+ * and has no keys in it. Only the read of a <em>frozen</em> object, which the store has sent to an offline class, fails with a {@link
+ * DamagedObject}. A call that has failed may still take effect, however late, so a name must never be used for two contents. An object may
+ * be lost or changed at any time, so whoever reads one checks it.
  *
  * <p>A name is a path of parts that match {@code [a-z0-9][a-z0-9_.:-]*}, with a slash between them. A folder is the start of a name up
  * to and with a slash.
  */
 public interface Bucket {
     /** @param name without the folder. That of a folder within it ends in a slash, and has no bytes */
-    record Entry(String name, long bytes) {
+    record Entry(String name, long bytes, boolean isFrozen) {
+        public Entry(String name, long bytes) {
+            this(name, bytes, false);
+        }
+
         public boolean isFolder() {
             return name.endsWith("/");
         }
@@ -39,7 +44,7 @@ public interface Bucket {
      */
     Supplier<Optional<byte[]>> fetch(String name, long offset, int length);
 
-    /** What lies directly in the folder, in the order of the names. It may name a folder that has become empty. */
+    /** What lies directly in the folder, in the order of the names. It may name a folder that has become empty. Each page has its own timeout. */
     CompletableFuture<List<Entry>> list(String folder);
 
     /** An object that is not there is no failure. A bucket with versioning only hides it, and keeps it as an <em>old version</em>. */

@@ -2,7 +2,7 @@ package dev.decant.store.port;
 
 import dev.decant.protocol.port.ExpectedFailure;
 
-/** The bucket has answered, and an object is missing or is not what was put. Unlike an outage, trying again will not help. */
+/** The bucket has answered, and an object is missing, frozen or not what was put. Unlike an outage, trying again will not help. */
 public final class DamagedObject extends RuntimeException implements ExpectedFailure {
     private static final long serialVersionUID = 1;
 
@@ -17,5 +17,9 @@ public final class DamagedObject extends RuntimeException implements ExpectedFai
 
     public static DamagedObject changed(String name) {
         return new DamagedObject("the object " + name + " is damaged");
+    }
+
+    public static DamagedObject frozen(String name) {
+        return new DamagedObject("the object " + name + " is frozen: the store has moved it to an offline class");
     }
 }

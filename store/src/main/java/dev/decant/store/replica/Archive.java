@@ -16,6 +16,7 @@ import dev.decant.store.format.Shard;
 import dev.decant.store.format.Tag;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.port.Bucket;
+import dev.decant.store.port.DamagedObject;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.Network;
 import java.util.ArrayList;
@@ -199,11 +200,7 @@ public final class Archive {
      */
     private CompletableFuture<Void> upload(Shard shard, ObjectBuilder.Built object) {
         Bucket bucket = bucket();
-        Supplier<CompletableFuture<Boolean>> isThere = () -> core.workers()
-                .now(() -> bucket.fetch(object.name(), 0, object.bytes().length)
-                        .get()
-                        .filter(it -> Arrays.equals(it, object.bytes()))
-                        .isPresent());
+        Supplier<CompletableFuture<Boolean>> isThere = () -> core.workers().now(() -> isWhole(bucket, object));
         return isThere.get().thenCompose(wasThere -> {
             if (wasThere || isSealed(shard) || !core.isOpen()) {
                 return Async.done();
@@ -219,6 +216,18 @@ public final class Archive {
                         }
                     });
         });
+    }
+
+    /** It blocks. */
+    private static boolean isWhole(Bucket bucket, ObjectBuilder.Built object) {
+        try {
+            return bucket.fetch(object.name(), 0, object.bytes().length)
+                    .get()
+                    .filter(it -> Arrays.equals(it, object.bytes()))
+                    .isPresent();
+        } catch (DamagedObject frozen) {
+            return false;
+        }
     }
 
     /** Says whether it has. */

@@ -1,0 +1,4 @@
+<configuration>
+  <!-- The SDK tells every request at the level DEBUG. -->
+  <root level="WARN"/>
+</configuration>
