@@ -273,6 +273,19 @@ tests:
         eval_time: 10m
         exp_samples: [{labels: '{alertname="DecantBucketShared", site="a"}', value: 1}]
 
+  - name: a backup is damaged, and is not pruned twice in a row
+    interval: 10m
+    input_series:
+      - {series: 'decant_events_total{site="a", event="pruning-failed"}', values: 0+0x3 1+0x35 2+0x9}
+      - {series: 'decant_events_total{site="b", event="pruning-failed"}', values: 0+0x3 1+0x45}
+      - {series: 'decant_events_total{site="c", event="backup-damaged"}', values: 0+0x42 1+0x6}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 450m
+        exp_samples:
+          - {labels: '{alertname="DecantBackupNotPruned", site="a"}', value: 1}
+          - {labels: '{alertname="DecantBackupDamaged", site="c"}', value: 1}
+
   - name: a row is corrupt
     interval: 1m
     input_series:

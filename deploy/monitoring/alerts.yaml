@@ -180,6 +180,18 @@ groups:
         annotations:
           summary: "The backup {{ $labels.backup }} has missed two points. `decant backup points` says what it waits for."
 
+      - alert: DecantBackupNotPruned
+        expr: sum by (site) (increase(decant_events_total{event="pruning-failed"}[13h])) > 1.5
+        labels: {severity: ticket}
+        annotations:
+          summary: "A backup of {{ $labels.site }} keeps points or rows beyond its keep. `decant backup schedules` says why."
+
+      - alert: DecantBackupDamaged
+        expr: sum by (site) (increase(decant_events_total{event="backup-damaged"}[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A bucket has lost, changed or frozen an object of a backup of {{ $labels.site }}, so earlier points may not restore. The movers' logs name it."
+
       - alert: DecantLeasesLapse
         expr: increase(decant_events_total{event="lease-lapsed"}[1h]) > 3
         labels: {severity: ticket}

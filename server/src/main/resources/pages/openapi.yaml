@@ -469,6 +469,7 @@ paths:
       description: A move that has begun goes on, and an operator can still move the table.
       x-role: operator
       parameters:
+        - {$ref: "#/components/parameters/generation"}
         - {name: id, in: query, description: "With it, no other table of that name is touched.", schema: {$ref: "#/components/schemas/TableId"}}
       responses:
         "200": {$ref: "#/components/responses/Table"}
@@ -480,9 +481,22 @@ paths:
       summary: Lift a table's pin
       x-role: operator
       parameters:
+        - {$ref: "#/components/parameters/generation"}
         - {name: id, in: query, description: "With it, no other table of that name is touched.", schema: {$ref: "#/components/schemas/TableId"}}
       responses:
         "200": {$ref: "#/components/responses/Table"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables/{table}/pin/generation:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      tags: [Policies]
+      operationId: getPinGeneration
+      summary: Get a generation for a change of a table's pin
+      x-role: operator
+      responses:
+        "200": {$ref: "#/components/responses/Generation"}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
@@ -727,6 +741,7 @@ paths:
       summary: Set a policy
       description: It replaces one of that name, and runs at once unless nothing has changed. A `400` names the field that is wrong, or that does not go with the kind.
       x-role: operator
+      parameters: [{$ref: "#/components/parameters/generation"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/PolicyTerms"}}}
@@ -740,8 +755,21 @@ paths:
       summary: Delete a policy
       description: Its moves that have begun go on, and the others are skipped.
       x-role: operator
+      parameters: [{$ref: "#/components/parameters/generation"}]
       responses:
         "200": {description: It is deleted., content: {application/json: {schema: {type: object, required: [name], properties: {name: {type: string}}}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/policies/{name}/generation:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      tags: [Policies]
+      operationId: getPolicyGeneration
+      summary: Get a generation for a change of a policy
+      x-role: operator
+      responses:
+        "200": {$ref: "#/components/responses/Generation"}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
@@ -1037,8 +1065,9 @@ paths:
       tags: [Backups]
       operationId: putBackup
       summary: Schedule a backup
-      description: "A new backup belongs to the answering server's site. One that is there keeps its site."
+      description: "A new backup belongs to the answering server's site. One that is there keeps its site, and whatever is left out. A shorter `keep` deletes the points that have outlived it."
       x-role: operator
+      parameters: [{$ref: "#/components/parameters/generation"}]
       requestBody:
         required: true
         content:
@@ -1048,9 +1077,9 @@ paths:
               required: [bucket]
               properties:
                 bucket: {type: string, description: One that the topology names.}
-                tablePrefix: {type: string, description: "All tables, if left out."}
-                every: {type: string, default: 1h, description: "A duration of at least `5s`, or `never`."}
-                keep: {$ref: "#/components/schemas/Duration", description: "How long a point is kept, by default `35d`. The latest point of a live table is always kept."}
+                tablePrefix: {type: string, description: "At first, all tables."}
+                every: {type: string, description: "A duration of at least `5s`, or `never`. At first `1h`."}
+                keep: {$ref: "#/components/schemas/Duration", description: "How long a point is kept. At first `35d`, or the longer one of an ended backup of this name. The latest point of a live table is always kept."}
       responses:
         "200":
           description: The backup.
@@ -1073,10 +1102,23 @@ paths:
       operationId: deleteBackup
       summary: End a backup's schedule
       x-role: operator
+      parameters: [{$ref: "#/components/parameters/generation"}]
       responses:
         "200":
           description: It makes no more points, and keeps those that it has.
           content: {application/json: {schema: {type: object, required: [name], properties: {name: {type: string}}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/backups/{name}/generation:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      tags: [Backups]
+      operationId: getBackupGeneration
+      summary: Get a generation for a change of a backup's schedule
+      x-role: operator
+      responses:
+        "200": {$ref: "#/components/responses/Generation"}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
@@ -1452,6 +1494,17 @@ paths:
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
+  /v1/level/generation:
+    get:
+      tags: [Sites]
+      operationId: getLevelGeneration
+      summary: Get a generation for a change of the level's hold
+      x-role: operator
+      responses:
+        "200": {$ref: "#/components/responses/Generation"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
   /v1/level/hold:
     post:
       tags: [Sites]
@@ -1459,6 +1512,7 @@ paths:
       summary: Hold the format level
       description: Once this has answered, the level stays where it is until it is resumed, so a rolling restart can be undone. It needs every site. `409 format-level-rising` if it may have come too late.
       x-role: operator
+      parameters: [{$ref: "#/components/parameters/generation"}]
       responses:
         "200":
           description: The level, and what its rise waits for.
@@ -1473,6 +1527,7 @@ paths:
       summary: End the hold of the format level
       description: Once the level has risen, the earlier release can never run in this cluster again.
       x-role: operator
+      parameters: [{$ref: "#/components/parameters/generation"}]
       responses:
         "200":
           description: The level, and what its rise waits for.
@@ -1625,6 +1680,7 @@ components:
     token: {type: http, scheme: bearer}
 
   parameters:
+    generation: {name: Decant-Generation, in: header, description: "As it was given before the first try. With it, a try that arrives after another change gets `409 changed-meanwhile`.", schema: {type: integer, minimum: 0}}
     ifMatch: {name: If-Match, in: header, description: "Only if the document has this one `ETag`, or any for `*`. It holds among the requests of one site, and not between sites.", schema: {type: string}}
     table: {name: table, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_.:-]{0,127}$"}}
     tableId: {name: tableId, in: query, description: "Only the table with this id, and no other of its name.", schema: {$ref: "#/components/schemas/TableId"}}
@@ -1637,6 +1693,9 @@ components:
 
     name: {name: name, in: path, required: true, schema: {type: string}}
   responses:
+    Generation:
+      description: Send it as `Decant-Generation` with every try of one change.
+      content: {application/json: {schema: {type: object, required: [generation], properties: {generation: {type: integer}}}}}
     Changes:
       description: Some changes, or none.
       content:
@@ -1736,7 +1795,7 @@ components:
         neverServed: {type: boolean, description: "Whether this site is sure to have acknowledged no write to it. A table that has no primary may have some, if the site has lost its catalog's disks."}
     Backup:
       type: object
-      required: [name, bucket, tablePrefix, every, keep, site, ageMillis]
+      required: [name, bucket, tablePrefix, every, keep, site, ageMillis, pruningProblem]
       properties:
         name: {type: string}
         bucket: {type: string}
@@ -1745,6 +1804,7 @@ components:
         keep: {$ref: "#/components/schemas/Duration"}
         site: {type: string, description: Whose acknowledged writes its points have.}
         ageMillis: {type: [integer, "null"], description: Since its last whole point began.}
+        pruningProblem: {type: [string, "null"], description: Why the last pruning left something in the bucket that is due to go.}
     Source:
       type: object
       required: [bucket, backup, table]
@@ -2136,6 +2196,8 @@ components:
         - {const: too-few-replicas, title: "409", description: A group with fewer than three replicas in a site cannot be drained.}
         - {const: node-is-up, title: "409", description: Only a node that is drained or down can be removed.}
         - {const: last-copy, title: "409", description: The node may have the last copy of an acknowledged write.}
+        - {const: changed-meanwhile, title: "409", description: Another change has come since that generation.}
+        - {const: invalid-generation, title: "400", description: No server has given it.}
         - {const: feed-deleted, title: "409", description: It has been deleted since that generation.}
         - {const: feed-exists, title: "409", description: It is there with another prefix.}
         - {const: too-many-feeds, title: "409", description: "The site has 1,000 already."}

@@ -3,6 +3,7 @@ package dev.decant.cli;
 import static dev.decant.cli.terminal.ExitCode.FAILED;
 import static dev.decant.cli.terminal.ExitCode.OK;
 import static dev.decant.cli.terminal.ExitCode.REFUSED;
+import static dev.decant.cli.terminal.ExitCode.USAGE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -104,6 +105,13 @@ class BucketBackupIT {
             Run.on(old, "backup schedule b --bucket none").exits(REFUSED);
             Run.on(old, "backup schedule b --bucket main --prefix shop: --every never")
                     .exits(OK);
+            Run.on(old, "backup schedule b --bucket main --keep 365d").exits(OK);
+            assertThat(Run.on(old, "backup schedule b --bucket main --keep 40d")
+                            .exits(USAGE)
+                            .err())
+                    .contains("shorten its keep of 365d", "--yes");
+            assertThat(Run.on(old, "backup schedule b --bucket main").exits(OK).out())
+                    .contains("shop:", "never", "365d");
             Documents orders = old.client(SITE).documents("shop:orders");
             IntStream.range(0, DOCUMENTS)
                     .forEach(it -> orders.put("p" + it % 7 + "/é" + it, "{ \"n\" : " + it + " }")

@@ -1,10 +1,13 @@
 package dev.decant.client;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ public final class Backups {
      * @param every a duration, or "never"
      * @param site whose acknowledged writes its points have
      * @param ageMillis since its last whole point began, or null if it has none
+     * @param pruningProblem why the last pruning left something in the bucket that is due to go, or null
      */
     public record Backup(
             String name,
@@ -36,7 +40,8 @@ public final class Backups {
             String every,
             String keep,
             String site,
-            @Nullable Long ageMillis) {}
+            @Nullable Long ageMillis,
+            @Nullable String pruningProblem) {}
 
     /**
      * It has every write that its site acknowledged before it began.
@@ -95,9 +100,18 @@ public final class Backups {
 
     private record Schedule(
             String bucket,
-            String tablePrefix,
+            @Nullable String tablePrefix,
             @Nullable String every,
-            @Nullable String keep) {}
+            @Nullable String keep) {
+        /** A server of release 0.7.0 would set what is left out to its usual value. */
+        Schedule filledFrom(Backup present) {
+            return new Schedule(
+                    bucket,
+                    requireNonNullElse(tablePrefix, present.tablePrefix()),
+                    requireNonNullElse(every, present.every()),
+                    requireNonNullElse(keep, present.keep()));
+        }
+    }
 
     private record Scope(
             @Nullable String bucket,
@@ -114,21 +128,37 @@ public final class Backups {
     }
 
     /**
-     * Makes the backup in the answering server's site, or changes it.
+     * Makes the backup in the answering server's site, or changes it. What is null stays as it is. A shorter {@code keep} deletes points.
      *
-     * @param every zero for never, or null for an hour
-     * @param keep null for 35 days
+     * @param tablePrefix in a new backup, null is for all tables
+     * @param every zero for never. In a new backup, null is for an hour
+     * @param keep in a new backup, null is for 35 days
      */
     public Call<Backup> schedule(
-            String name, String bucket, String tablePrefix, @Nullable Duration every, @Nullable Duration keep) {
-        return transport.call(
-                Request.put("backups", name)
-                        .body(new Schedule(
-                                bucket,
-                                tablePrefix,
-                                Duration.ZERO.equals(every) ? "never" : Request.spell(every),
-                                Request.spell(keep))),
-                Backup.class);
+            String name,
+            String bucket,
+            @Nullable String tablePrefix,
+            @Nullable Duration every,
+            @Nullable Duration keep) {
+        Schedule given = new Schedule(
+                bucket, tablePrefix, Duration.ZERO.equals(every) ? "never" : Request.spell(every), Request.spell(keep));
+        return Guarded.after(
+                transport,
+                generationOf(name),
+                guard -> find(name)
+                        .flatMap(present -> transport.call(
+                                guard.apply(Request.put("backups", name)
+                                        .body(present.map(given::filledFrom).orElse(given))),
+                                Backup.class)));
+    }
+
+    private static Request generationOf(String name) {
+        return Request.get("backups", name, "generation");
+    }
+
+    /** Empty if there is none, or its schedule has ended. */
+    public Call<Optional<Backup>> find(String name) {
+        return Guarded.unlessUnknown(get(name));
     }
 
     public Call<Backup> get(String name) {
@@ -142,7 +172,11 @@ public final class Backups {
 
     /** Ends the schedule, and keeps the points. */
     public Call<Void> delete(String name) {
-        return transport.call(Request.delete("backups", name)).map(deleted -> null);
+        return Guarded.after(
+                        transport,
+                        generationOf(name),
+                        guard -> transport.call(guard.apply(Request.delete("backups", name))))
+                .map(deleted -> null);
     }
 
     /** Gives the id of a point that begins after this call. */

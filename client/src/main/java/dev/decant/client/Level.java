@@ -22,10 +22,14 @@ public final class Level {
 
     /** Keeps the level where it is until {@link #resume}, so that a rolling restart can be undone. It needs every site. */
     public Call<State> hold() {
-        return transport.call(Request.post("level", "hold"), State.class);
+        return change("hold");
     }
 
     public Call<State> resume() {
-        return transport.call(Request.post("level", "resume"), State.class);
+        return change("resume");
+    }
+
+    private Call<State> change(String verb) {
+        return Guarded.call(transport, Request.get("level", "generation"), Request.post("level", verb), State.class);
     }
 }

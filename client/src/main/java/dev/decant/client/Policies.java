@@ -42,7 +42,8 @@ public final class Policies {
 
     /** It replaces one of that name. */
     public Call<Policy> set(String name, PlanTerms terms) {
-        return transport.call(Request.put("policies", name).body(terms.fields()), Policy.class);
+        return Guarded.call(
+                transport, generationOf(name), Request.put("policies", name).body(terms.fields()), Policy.class);
     }
 
     public Call<Policy> get(String name) {
@@ -56,6 +57,14 @@ public final class Policies {
 
     /** Its moves that have begun go on. */
     public Call<Void> delete(String name) {
-        return transport.call(Request.delete("policies", name)).map(deleted -> null);
+        return Guarded.after(
+                        transport,
+                        generationOf(name),
+                        guard -> transport.call(guard.apply(Request.delete("policies", name))))
+                .map(deleted -> null);
+    }
+
+    private static Request generationOf(String name) {
+        return Request.get("policies", name, "generation");
     }
 }

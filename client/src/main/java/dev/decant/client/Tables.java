@@ -110,11 +110,20 @@ public final class Tables {
 
     /** Keeps policies and proposed plans from moving the table. An operator still can. */
     public Call<Table> pin(String name) {
-        return transport.call(Request.put("tables", name, "pin"), Table.class);
+        return changePin(name, Request.put("tables", name, "pin"));
     }
 
     public Call<Table> unpin(String name) {
-        return transport.call(Request.delete("tables", name, "pin"), Table.class);
+        return changePin(name, Request.delete("tables", name, "pin"));
+    }
+
+    private Call<Table> changePin(String name, Request change) {
+        return get(name)
+                .flatMap(table -> Guarded.call(
+                        transport,
+                        Request.get("tables", name, "pin", "generation"),
+                        change.query("id", table.id()),
+                        Table.class));
     }
 
     public Call<Table> get(String name) {

@@ -388,6 +388,44 @@ class DecantClientTest {
                         "GET /v1/feeds?generationOf=f", "PUT /v1/feeds/f?generation=4", "PUT /v1/feeds/f?generation=4");
     }
 
+    @Test
+    void everyTryOfAChangeOfASettingSendsTheGenerationThatWasSeenFirst() {
+        DecantClient client = to(other.url()).build();
+        String seen = "{\"generation\": 4}";
+        List<Runnable> changes = List.of(
+                () -> client.backups().delete("b").execute(),
+                () -> client.policies().delete("p").execute(),
+                () -> client.level().hold().execute(),
+                () -> client.level().resume().execute());
+        changes.forEach(change -> other.answers(200, seen).hangsUp().answers(200, "{}"));
+        other.answers(200, TABLE).answers(200, seen).hangsUp().answers(200, TABLE);
+
+        changes.forEach(Runnable::run);
+        client.tables().unpin("reviews").execute();
+
+        assertThat(other.heard)
+                .filteredOn(it -> !it.line().startsWith("GET"))
+                .hasSize(10)
+                .allMatch(it -> "4".equals(it.headers().getFirst("Decant-Generation")))
+                .last()
+                .matches(it -> it.line().endsWith("/pin?id=t1"));
+    }
+
+    @Test
+    void aScheduleKeepsWhatIsLeftOutAlsoOnAServerWithoutGenerations() {
+        other.answers(404, "{\"code\": \"not-found\"}")
+                .answers(200, "{\"tablePrefix\": \"t\", \"every\": \"1h\", \"keep\": \"365d\"}")
+                .answers(200, "{}");
+
+        to(other.url())
+                .build()
+                .backups()
+                .schedule("b", "main", null, Duration.ZERO, null)
+                .execute();
+
+        assertThat(other.heard.get(2).body()).contains("\"t\"", "never", "365d");
+    }
+
     /** Sent again, the delete would be judged after the put. */
     @Test
     void aFailedConditionalOpHoldsBackALaterPutOrElseHasNoRetry() {

@@ -6,9 +6,12 @@ import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Backups;
 import dev.decant.client.Backups.State;
+import dev.decant.client.DecantException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,7 +22,9 @@ import picocli.CommandLine.Parameters;
 abstract class BucketBackupVerbs {
     private static final String NAME = "The backup's name.";
 
-    @Command(description = "Have this site's storage nodes back tables up to a bucket, again and again.")
+    @Command(
+            description =
+                    "Have this site's storage nodes back tables up to a bucket, again and again. Options that are left out stay as they are.")
     void schedule(
             @Parameters(paramLabel = "BACKUP", description = NAME) String name,
             @Option(
@@ -31,34 +36,67 @@ abstract class BucketBackupVerbs {
             @Option(
                             names = "--prefix",
                             paramLabel = "PREFIX",
-                            defaultValue = "",
-                            description = "Only tables whose names start so (default: all).")
+                            description = "Only tables whose names start so (at first: all).")
+                    @Nullable
                     String prefix,
             @Option(
                             names = "--every",
                             paramLabel = "DURATION",
-                            defaultValue = "1h",
-                            description = "How often to make a point, or 'never' (default 1h).")
+                            description = "How often to make a point, or 'never' (at first: 1h).")
+                    @Nullable
                     String every,
             @Option(
                             names = "--keep",
                             paramLabel = "DURATION",
-                            defaultValue = "35d",
-                            description = "How long to keep each point (default 35d).")
+                            description =
+                                    "How long to keep each point (at first: 35d). It asks before it shortens this.")
+                    @Nullable
                     Duration keep,
-            @Mixin ChangeSession change) {
-        Duration interval = every.equals("never") ? Duration.ZERO : Units.parseDuration(every);
-        if (interval.isZero() && !every.equals("never")) {
+            @Mixin ChangeSession.Destructive change) {
+        Duration interval = every == null ? null : every.equals("never") ? Duration.ZERO : Units.parseDuration(every);
+        if (Duration.ZERO.equals(interval) && !"never".equals(every)) {
             throw ExitCode.USAGE.because("--every must be at least 5s, or never");
         }
-        if (change.proceedsTo("back up %s to bucket %s"
-                .formatted(prefix.isEmpty() ? "all tables" : "the tables that start with " + prefix, bucket))) {
-            change.show(
-                    change.client()
-                            .backups()
-                            .schedule(name, bucket, prefix, interval, keep)
-                            .execute(),
-                    it -> summary(List.of(it)));
+        Backups backups = change.client().backups();
+        Optional<Backups.Backup> present = backups.find(name).execute();
+        String covered = prefix != null
+                ? prefix
+                : present.map(Backups.Backup::tablePrefix).orElse("");
+        String action = "back up %s to bucket %s"
+                .formatted(covered.isEmpty() ? "all tables" : "the tables that start with " + covered, bucket);
+        Optional<String> loss = keep == null ? Optional.empty() : lossBy(keep, name, present, backups);
+        if (loss.isPresent() ? change.proceedsTo(action + loss.get()) : change.proceedsUnasked(action)) {
+            change.show(backups.schedule(name, bucket, prefix, interval, keep).execute(), it -> summary(List.of(it)));
+        }
+    }
+
+    /** A backup whose schedule has ended still has its points, and shows no {@code keep}. */
+    private static Optional<String> lossBy(
+            Duration keep, String name, Optional<Backups.Backup> present, Backups backups) {
+        if (present.filter(it -> Units.parseDuration(it.keep()).compareTo(keep) <= 0)
+                .isPresent()) {
+            return Optional.empty();
+        }
+        long outlived = pointsOlderThan(keep, name, backups);
+        return present.isEmpty() && outlived == 0
+                ? Optional.empty()
+                : Optional.of(", shorten its keep%s, and so delete %s now, but for the latest of each live table"
+                        .formatted(present.map(it -> " of " + it.keep()).orElse(""), Units.count(outlived, "point")));
+    }
+
+    private static long pointsOlderThan(Duration age, String name, Backups backups) {
+        Instant now = Instant.now();
+        try {
+            return backups.points(name).stream()
+                    .map(Backups.Point::ended)
+                    .filter(it -> it != null
+                            && Duration.between(Instant.parse(it), now).compareTo(age) > 0)
+                    .count();
+        } catch (DecantException.Refused refused) {
+            if (refused.code().equals("backup-not-found")) {
+                return 0;
+            }
+            throw refused;
         }
     }
 
@@ -155,7 +193,7 @@ abstract class BucketBackupVerbs {
     }
 
     private static Columns summary(List<Backups.Backup> all) {
-        var columns = Columns.headed("BACKUP", "BUCKET", "PREFIX", "SITE", "EVERY", "KEEP", "AGE");
+        var columns = Columns.headed("BACKUP", "BUCKET", "PREFIX", "SITE", "EVERY", "KEEP", "AGE", "PRUNING");
         all.forEach(it -> columns.row(
                 it.name(),
                 it.bucket(),
@@ -163,7 +201,8 @@ abstract class BucketBackupVerbs {
                 it.site(),
                 it.every(),
                 it.keep(),
-                it.ageMillis() == null ? null : Units.seconds(it.ageMillis() / 1000)));
+                it.ageMillis() == null ? null : Units.seconds(it.ageMillis() / 1000),
+                it.pruningProblem()));
         return columns;
     }
 }

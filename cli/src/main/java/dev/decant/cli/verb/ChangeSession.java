@@ -66,5 +66,10 @@ class ChangeSession extends CommandSession {
             }
             return super.proceedsTo(action);
         }
+
+        /** For a use of the verb that destroys nothing. */
+        boolean proceedsUnasked(String action) {
+            return super.proceedsTo(action);
+        }
     }
 }

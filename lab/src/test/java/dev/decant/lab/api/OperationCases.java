@@ -30,6 +30,7 @@ import dev.decant.store.format.Group;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.ConnectException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -294,6 +296,38 @@ abstract class OperationCases {
                 .expect(200);
 
         assertThat(api.get("/metrics").text()).containsPattern("decant_batch_ops_total\\{.*status=\"404\".*} [1-9]");
+    }
+
+    @Test
+    void aLateTryOfAChangeOfASettingIsRefused() {
+        String pin = "/v1/tables/" + sites.create("late-pin", 1) + "/pin";
+        expectLateTryRefused(pin, "PUT", pin, "", () -> api.delete(pin));
+        String policy = "/v1/policies/late";
+        expectLateTryRefused(
+                policy,
+                "PUT",
+                policy,
+                "{'kind':'archive','tablePrefix':'late-none','idle':'30d'}",
+                () -> api.delete(policy));
+        String backup = "/v1/backups/late";
+        expectLateTryRefused(backup, "PUT", backup, "{'bucket':'main','every':'never'}", () -> api.delete(backup));
+        expectLateTryRefused("/v1/level", "POST", "/v1/level/hold", "", () -> api.post("/v1/level/resume", ""));
+    }
+
+    private void expectLateTryRefused(
+            String setting, String method, String path, String body, Supplier<Api.Answer> next) {
+        String generation =
+                api.get(setting + "/generation").expect(200).get("generation").asText();
+        Supplier<Api.Answer> first = () -> api.send(
+                method,
+                path,
+                body.replace('\'', '"').getBytes(StandardCharsets.UTF_8),
+                "Decant-Generation",
+                generation);
+        first.get().expect(200);
+        first.get().expect(200);
+        next.get().expect(200);
+        first.get().expect(409, "changed-meanwhile");
     }
 
     @Test

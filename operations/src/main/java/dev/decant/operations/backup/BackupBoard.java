@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 
 /** What the catalog has of backups. A restore needs none of it: the bucket alone says what can be restored. */
 final class BackupBoard {
-    private static final MetadataPartition SCHEDULES = MetadataPartition.everywhere("backups");
+    static final MetadataPartition SCHEDULES = MetadataPartition.everywhere("backups");
     private static final MetadataPartition JOBS = MetadataPartition.everywhere("backup-jobs");
 
     /** Under a backup's name, when its last whole point began. With {@link #TRIED} after it, when its last point of any kind did. */
@@ -55,11 +55,11 @@ final class BackupBoard {
         this.pageLines = limits.partitionPageLines();
     }
 
-    private static MetadataRow rowOf(String key, long stamp, byte[] tagged) {
+    static MetadataRow rowOf(String key, long stamp, byte[] tagged) {
         return new MetadataRow(key, stamp, RecordCodec.out().bytes(tagged).seal());
     }
 
-    private static <T extends Record> T valueOf(MetadataRow row, Class<T> type) {
+    static <T extends Record> T valueOf(MetadataRow row, Class<T> type) {
         return Tagged.decode(type, RecordCodec.read(row.value(), RecordCodec.In::bytes));
     }
 
@@ -100,10 +100,6 @@ final class BackupBoard {
     /** Also one that has ended. */
     CompletableFuture<Optional<BackupSchedule>> schedule(String name) {
         return one(SCHEDULES, name, BackupSchedule.class);
-    }
-
-    CompletableFuture<Void> record(BackupSchedule schedule, long micros) {
-        return replace(SCHEDULES, schedule.name(), micros, schedule);
     }
 
     CompletableFuture<Times> times(MetadataReads.Source source) {
@@ -183,7 +179,11 @@ final class BackupBoard {
     }
 
     CompletableFuture<List<JobOutcome>> points(String backup) {
-        return all(ports.metadata()::read, outcomesOf(BackupJob.Kind.POINT, backup), JobOutcome.class);
+        return points(ports.metadata()::read, backup);
+    }
+
+    CompletableFuture<List<JobOutcome>> points(MetadataReads.Source source, String backup) {
+        return all(source, outcomesOf(BackupJob.Kind.POINT, backup), JobOutcome.class);
     }
 
     CompletableFuture<Void> forget(JobOutcome point) {

@@ -16,7 +16,6 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
-import dev.decant.store.catalog.BucketMarks;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.port.Buckets;
 import java.time.Duration;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +34,6 @@ public final class BackupCommands {
     public static final Duration LEAST_EVERY = Duration.ofSeconds(5);
     public static final Duration LONGEST = Duration.ofDays(36_500);
 
-    private static final int MOST_SCHEDULES = 1000;
     private static final int MOST_OPEN_OF_ONE = 32;
     private static final int MOST_OPEN = 100_000;
 
@@ -44,7 +43,8 @@ public final class BackupCommands {
     private static final Duration REVERT_POLL = Duration.ofMillis(50);
 
     /** @param age since its last whole point began */
-    public record Shown(BackupSchedule schedule, String site, Optional<Duration> age) {}
+    public record Shown(
+            BackupSchedule schedule, String site, Optional<Duration> age, Optional<String> pruningProblem) {}
 
     private final Ports ports;
     private final Settings settings;
@@ -53,7 +53,7 @@ public final class BackupCommands {
     private final Catalog catalog;
     private final TableCommands tables;
     private final BackupBoard board;
-    private final BucketMarks marks;
+    private final ScheduleBook schedules;
 
     /** A point's manifest has a line for each of its tables, so few are held at once. */
     private final ConcurrencyLimiter finding = new ConcurrencyLimiter(() -> 2);
@@ -67,7 +67,7 @@ public final class BackupCommands {
         this.catalog = catalog;
         this.tables = tables;
         this.board = new BackupBoard(ports, settings.limits());
-        this.marks = new BucketMarks(ports.loop(), ports.metadata(), store.limits());
+        this.schedules = new ScheduleBook(ports, settings);
     }
 
     private CompletableFuture<Void> admit(String bucket, String what) {
@@ -84,32 +84,21 @@ public final class BackupCommands {
      * @param every zero for never
      */
     public CompletableFuture<Shown> put(String name, String bucket, String tablePrefix, Duration every, Duration keep) {
-        return admit(bucket, "a backup to a bucket")
-                .thenCompose(admitted -> board.schedules(ports.metadata()::read))
-                .thenCompose(all -> {
-                    Optional<BackupSchedule> old =
-                            all.stream().filter(it -> it.name().equals(name)).findFirst();
-                    if (old.isEmpty() && all.size() >= MOST_SCHEDULES) {
-                        throw new RequestRefused(
-                                RequestRefused.Kind.CONFLICT,
-                                "too-many-backups",
-                                "a cluster has at most " + MOST_SCHEDULES + " backups");
-                    }
-                    long now = store.micros();
-                    BackupSchedule schedule = new BackupSchedule(
-                            name,
-                            bucket,
-                            tablePrefix,
-                            every,
-                            keep,
-                            old.map(BackupSchedule::site)
-                                    .filter(settings.sites()::contains)
-                                    .orElse(settings.site()),
-                            old.map(BackupSchedule::sinceMicros).orElse(now),
-                            false);
-                    return board.record(schedule, now).thenCompose(recorded -> show(List.of(schedule)));
-                })
+        return put(
+                name,
+                new ScheduleChange(bucket, Optional.of(tablePrefix), Optional.of(every), Optional.of(keep)),
+                OptionalLong.empty());
+    }
+
+    public CompletableFuture<Shown> put(String name, ScheduleChange change, OptionalLong generation) {
+        return admit(change.bucket(), "a backup to a bucket")
+                .thenCompose(admitted -> schedules.change(name, change, generation, store.micros()))
+                .thenCompose(schedule -> show(List.of(schedule)))
                 .thenApply(shown -> shown.get(0));
+    }
+
+    public CompletableFuture<Long> generationOf(String name) {
+        return schedules.generationOf(name);
     }
 
     /** A server polls the sites more seldom than a mover, and must not name a retired one whose backup another has taken over. */
@@ -117,22 +106,24 @@ public final class BackupCommands {
         return settings.siteRegistry()
                 .refresh()
                 .thenCompose(known -> board.times(ports.metadata()::read))
-                .thenApply(times -> some.stream()
-                        .map(it -> new Shown(
-                                it,
-                                BackupJob.siteFor(it.site(), settings.sites()),
-                                times.lastWhole(it.name()).stream()
-                                        .mapToObj(
-                                                began -> Duration.ofMillis(Math.max(0, store.micros() - began) / 1000))
-                                        .findFirst()))
-                        .toList());
+                .thenCombine(
+                        schedules.pruningProblems(),
+                        (times, problems) -> some.stream()
+                                .map(it -> new Shown(
+                                        it,
+                                        BackupJob.siteFor(it.site(), settings.sites()),
+                                        times.lastWhole(it.name()).stream()
+                                                .mapToObj(began ->
+                                                        Duration.ofMillis(Math.max(0, store.micros() - began) / 1000))
+                                                .findFirst(),
+                                        Optional.ofNullable(problems.get(it.name()))))
+                                .toList());
     }
 
     private CompletableFuture<BackupSchedule> schedule(String name, boolean mayHaveEnded) {
         return board.schedule(name)
                 .thenApply(found -> found.filter(it -> mayHaveEnded || !it.isEnded())
-                        .orElseThrow(() -> new RequestRefused(
-                                RequestRefused.Kind.NOT_FOUND, "backup-not-found", "there is no backup " + name)));
+                        .orElseThrow(() -> ScheduleBook.unknown(name)));
     }
 
     public CompletableFuture<Shown> describe(String name) {
@@ -144,9 +135,8 @@ public final class BackupCommands {
     }
 
     /** Its points stay, and those that are open are finished. A repeat changes nothing. */
-    public CompletableFuture<Void> delete(String name) {
-        return schedule(name, true)
-                .thenCompose(it -> it.isEnded() ? Async.done() : board.record(it.ended(), store.micros()));
+    public CompletableFuture<Void> delete(String name, OptionalLong generation) {
+        return schedules.end(name, generation);
     }
 
     /** Gives the id of a point that begins after this call. */
@@ -221,17 +211,8 @@ public final class BackupCommands {
 
     private CompletableFuture<PointFinder.Found> find(PointChoice choice, String what) {
         return admit(choice.bucket(), what)
-                .thenCompose(admitted -> store.charters().get())
-                .thenCompose(charter -> {
-                    BackupShelf shelf = BackupShelf.in(buckets, choice.bucket());
-                    return finding.pass(new PointFinder(
-                            board,
-                            shelf,
-                            choice,
-                            charter.cluster(),
-                            () -> marks.find(shelf.bucket(), charter.cluster(), settings.site())
-                                    .thenApply(it -> it.objection().isPresent()))::find);
-                });
+                .thenCompose(admitted -> finding.pass(new PointFinder(
+                        ports.metadata(), board, BackupShelf.in(buckets, choice.bucket()), choice)::find));
     }
 
     /** @param bucket if it is not the backup's own, or this cluster does not know the backup */

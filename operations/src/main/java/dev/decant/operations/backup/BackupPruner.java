@@ -1,179 +1,226 @@
 package dev.decant.operations.backup;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.ExpectedFailure;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.port.Bucket;
-import dev.decant.store.port.DamagedObject;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
- * Deletes a backup's points that have outlived its {@code keep}, and then the chains that no point needs. It goes by the bucket's own
- * manifests, so a catalog that has lost a point cannot make it delete that point's chains.
+ * Deletes what a {@link PruningPlan} gives up, and says what keeps it from that.
  *
- * <p>The order matters. The chains are listed first. If no point is open after that, each of them was made by a point that has ended, whose
- * manifest is therefore listed next. Later points go on only from the heads, which count as needed.
+ * <p>The order matters. The chains' records are read first. If no point is open after that, each chain was begun by a point that has ended,
+ * whose outcome is read next. All of that is read from every site, so a site that is cut off or retired deletes nothing. A point leaves the
+ * catalog only after its manifest has left the bucket, and a chain only after its objects.
  */
 final class BackupPruner {
-    private static final int AT_ONCE = 16;
+    private static final int AT_ONCE = 32;
+
+    /** So many deletions rest on one look at the schedule and the jobs. */
+    private static final int IN_A_BATCH = 128;
+
+    /** A put that has failed may land in a chain that has been emptied. */
+    private static final Duration LATE_PUTS_LAND_WITHIN = Duration.ofHours(1);
 
     private final BackupBench bench;
     private final BackupSchedule schedule;
     private final BackupShelf shelf;
-    private final long outlivedBefore;
-    private final Set<String> neededChains = new HashSet<>();
+    private final ChainBook chains;
+    private final ScheduleBook schedules;
+    private final MetadataReads.Source inAnySite;
+    private final long beganMicros;
     private final Set<String> inUse = new HashSet<>();
-    private final Set<String> keptIds = new HashSet<>();
-    private final Set<TableRef> inLaterPoints = new HashSet<>();
-    private final List<BackupShelf.Point> outlived = new ArrayList<>();
 
-    /** Whether a point that stays cannot be read. It may only be hidden for now, so no chain is deleted. */
-    private boolean isInDoubt;
+    /** Whether it has stopped for something that is no failure. */
+    private boolean isOvertaken;
+
+    private long cluster;
 
     BackupPruner(BackupBench bench, BackupSchedule schedule) {
         this.bench = bench;
         this.schedule = schedule;
         this.shelf = bench.shelf(schedule.bucket());
-        this.outlivedBefore = bench.store().micros() - schedule.keep().toMillis() * 1000;
+        this.chains = new ChainBook(bench, schedule.name(), schedule.bucket());
+        this.schedules = new ScheduleBook(bench.ports(), bench.settings());
+        this.inAnySite = bench.ports().metadata()::settle;
+        this.beganMicros = bench.store().micros();
     }
 
-    /** It does nothing while a point is open, or while a cluster on copies of these disks may need the same points. */
     CompletableFuture<Void> prune() {
-        return bench.store().ballots().cluster().thenCompose(cluster -> {
-            String folder = BackupShelf.chainsOf(schedule.name(), cluster.id());
-            return shelf.bucket()
-                    .list(folder)
-                    .thenCompose(chains -> bench.board()
-                            .jobs(bench.ports().metadata()::read)
-                            .thenCompose(jobs -> {
-                                if (jobs.stream().anyMatch(it -> it.isPointOf(schedule.name()))) {
-                                    return Async.done();
-                                }
-                                jobs.forEach(job -> job.source().ifPresent(it -> inUse.add(it.manifest())));
-                                return markHeads()
-                                        .thenCompose(marked -> markPoints(cluster.id()))
-                                        .thenCompose(marked -> bench.marks()
-                                                .requireNoOther(
-                                                        shelf.bucket(),
-                                                        cluster.id(),
-                                                        bench.settings().site()))
-                                        .thenCompose(alone -> deletePoints())
-                                        .thenCompose(deleted -> Async.forEach(
-                                                chains.stream()
-                                                        .filter(Bucket.Entry::isFolder)
-                                                        .map(it -> folder + it.name())
-                                                        .filter(it -> !isInDoubt && !neededChains.contains(it))
-                                                        .toList(),
-                                                1,
-                                                this::deleteChain));
-                            }));
+        return bench.store()
+                .ballots()
+                .cluster()
+                .thenAccept(known -> cluster = known.id())
+                .thenCompose(known -> listChains())
+                .thenCompose(folders -> shelf.points(schedule.name())
+                        .thenCompose(this::plan)
+                        .thenCompose(plan -> carryOut(plan).thenCompose(done -> problemOf(plan, folders))))
+                .exceptionallyCompose(failure -> Async.cause(failure) instanceof ExpectedFailure
+                        ? CompletableFuture.completedFuture(
+                                String.valueOf(Async.cause(failure).getMessage()))
+                        : failedFuture(failure))
+                .thenCompose(problem -> isOvertaken ? Async.done() : tell(problem));
+    }
+
+    private CompletableFuture<Void> tell(String problem) {
+        if (!problem.isEmpty()) {
+            bench.ports().events().record(Event.PRUNING_FAILED, schedule.name(), problem);
+        }
+        return schedules.notePruning(schedule.name(), problem);
+    }
+
+    private CompletableFuture<List<String>> listChains() {
+        String folder = BackupShelf.chainsOf(schedule.name(), cluster);
+        return shelf.bucket()
+                .list(folder)
+                .thenApply(all -> all.stream()
+                        .filter(Bucket.Entry::isFolder)
+                        .map(it -> folder + it.name())
+                        .toList());
+    }
+
+    private CompletableFuture<List<String>> objectsIn(String chain) {
+        return shelf.bucket()
+                .list(chain)
+                .thenApply(all -> all.stream()
+                        .filter(it -> !it.isFolder())
+                        .map(it -> chain + it.name())
+                        .toList());
+    }
+
+    private CompletableFuture<PruningPlan> plan(List<BackupShelf.Point> listed) {
+        return chains.all(inAnySite)
+                .thenCompose(recorded -> manifestsInUse().thenCompose(used -> {
+                    inUse.addAll(used);
+                    return new PruningPlan(bench, schedule, recorded, inUse)
+                            .make(listed.stream()
+                                    .filter(it -> it.cluster() == cluster)
+                                    .toList());
+                }));
+    }
+
+    /** Fails while a point is open, or once the schedule has changed. */
+    private CompletableFuture<List<String>> manifestsInUse() {
+        return bench.board().jobs(inAnySite).thenCombine(schedules.inAnySite(schedule.name()), (jobs, now) -> {
+            stopIf(!now.equals(Optional.of(schedule)) || jobs.stream().anyMatch(it -> it.isPointOf(schedule.name())));
+            return jobs.stream()
+                    .flatMap(it -> it.source().stream())
+                    .filter(it -> it.bucket().equals(schedule.bucket())
+                            && it.manifest().startsWith(BackupShelf.pointsOf(schedule.name())))
+                    .map(BackupSource::manifest)
+                    .toList();
         });
     }
 
-    private CompletableFuture<Boolean> isLive(TableRef table) {
-        return bench.catalog()
-                .load(table.name())
-                .thenApply(facts -> table.in(facts).isPresent());
+    private void stopIf(boolean isSo) {
+        if (isSo) {
+            isOvertaken = true;
+            throw new Unavailable("the backup " + schedule.name() + " has changed or is in use");
+        }
     }
 
-    private CompletableFuture<Void> markHeads() {
-        return bench.board()
-                .heads(schedule.name())
-                .thenCompose(heads -> Async.forEach(
-                        heads,
-                        AT_ONCE,
-                        head -> isLive(head.table().ref()).thenCompose(isLive -> {
-                            if (!isLive || !head.table().name().startsWith(schedule.tablePrefix())) {
-                                return bench.board().forget(schedule.name(), head);
-                            }
-                            neededChains.add(head.table().chain());
-                            return Async.done();
-                        })));
+    /** Making the plan may have taken long, and so may carrying it out. */
+    private CompletableFuture<Void> requireLeave() {
+        return bench.marks()
+                .requireNoOther(shelf.bucket(), cluster, bench.settings().site())
+                .thenCompose(alone -> manifestsInUse())
+                .thenAccept(used -> stopIf(!inUse.containsAll(used)));
     }
 
-    /** The latest first, and of one point's manifests the one that its outcome names. */
-    private CompletableFuture<Void> markPoints(long cluster) {
-        return shelf.points(schedule.name())
-                .thenCompose(all -> Async.forEach(
-                        all.stream()
-                                .filter(it -> it.cluster() == cluster)
-                                .sorted(Comparator.comparing(BackupShelf.Point::id)
-                                        .thenComparingLong(BackupShelf.Point::runMicros)
-                                        .reversed())
-                                .toList(),
-                        1,
-                        this::mark));
-    }
-
-    private CompletableFuture<Void> mark(BackupShelf.Point point) {
-        boolean stays =
-                point.endedMicros() >= outlivedBefore || inUse.contains(point.name()) || keptIds.contains(point.id());
-        return shelf.read(point.name(), PointManifest.class)
-                .thenCompose(manifest -> (stays ? completedFuture(true) : isLatestOfALiveTable(manifest))
-                        .thenAccept(isKept -> {
-                            manifest.tables().forEach(it -> inLaterPoints.add(it.ref()));
-                            if (isKept) {
-                                keptIds.add(point.id());
-                                manifest.tables().forEach(it -> neededChains.add(it.chain()));
-                            } else {
-                                outlived.add(point);
-                            }
-                        }))
-                .exceptionallyCompose(failure -> {
-                    if (!(Async.cause(failure) instanceof DamagedObject)) {
-                        return failedFuture(failure);
-                    } else if (stays || keptIds.isEmpty()) {
-                        isInDoubt = true;
-                        keptIds.add(point.id());
-                    } else {
-                        outlived.add(point);
-                    }
-                    return Async.done();
-                });
-    }
-
-    private CompletableFuture<Boolean> isLatestOfALiveTable(PointManifest manifest) {
-        boolean[] isLatest = {false};
+    private static <T> CompletableFuture<Void> inBatches(List<T> all, Function<List<T>, CompletableFuture<?>> work) {
         return Async.forEach(
-                        manifest.tables().stream()
-                                .map(PointManifest.Entry::ref)
-                                .filter(it -> !inLaterPoints.contains(it))
-                                .toList(),
-                        AT_ONCE,
-                        table -> isLatest[0] ? Async.done() : isLive(table).thenAccept(isLive -> isLatest[0] |= isLive))
-                .thenApply(asked -> isLatest[0]);
+                IntStream.iterate(0, from -> from < all.size(), from -> from + IN_A_BATCH)
+                        .mapToObj(from -> all.subList(from, Math.min(all.size(), from + IN_A_BATCH)))
+                        .toList(),
+                1,
+                work);
     }
 
-    /** The catalog's rows go before the manifests, and those before the chains, so that whatever is still shown can be restored. */
-    private CompletableFuture<Void> deletePoints() {
-        return bench.board()
-                .points(schedule.name())
-                .thenCompose(shown -> Async.forEach(
-                        shown.stream()
-                                .filter(it -> it.hasEnded()
-                                        && it.job().bucket().equals(schedule.bucket())
-                                        && !keptIds.contains(it.job().id())
-                                        && it.endedMicros() < outlivedBefore)
-                                .toList(),
-                        AT_ONCE,
-                        bench.board()::forget))
-                .thenCompose(forgotten ->
-                        Async.forEach(outlived, AT_ONCE, it -> shelf.bucket().delete(it.name())));
+    private <T> CompletableFuture<Void> withLeave(List<T> all, Function<T, CompletableFuture<?>> deletion) {
+        return inBatches(all, batch -> requireLeave().thenCompose(allowed -> Async.forEach(batch, AT_ONCE, deletion)));
     }
 
-    private CompletableFuture<Void> deleteChain(String chain) {
-        return shelf.bucket()
-                .list(chain)
-                .thenCompose(objects -> Async.forEach(
-                        objects.stream().filter(it -> !it.isFolder()).toList(),
+    private CompletableFuture<Void> carryOut(PruningPlan plan) {
+        return chains.record(plan.unrecorded())
+                .thenCompose(recorded -> withLeave(plan.outlived(), this::giveUp))
+                .thenCompose(deleted -> inBatches(plan.needless(), this::deleteChains))
+                .thenCompose(emptied -> inBatches(plan.needless(), this::finishChains));
+    }
+
+    private CompletableFuture<Void> giveUp(PruningPlan.Outlived outlived) {
+        return outlived.rest()
+                .map(rest -> narrow(outlived.point(), rest).thenCompose(narrowed -> deleteManifestsOf(outlived)))
+                .orElseGet(() -> deleteManifestsOf(outlived)
+                        .thenCompose(deleted -> bench.board().forget(outlived.point())));
+    }
+
+    private CompletableFuture<Void> deleteManifestsOf(PruningPlan.Outlived outlived) {
+        return Async.forEach(outlived.manifests(), 1, shelf.bucket()::delete);
+    }
+
+    /** A point that stays for some tables gets a manifest of only those, so that it shows no table whose rows have gone. */
+    private CompletableFuture<Void> narrow(JobOutcome point, PointManifest rest) {
+        BackupShelf.Point old = BackupShelf.Point.named(point.manifest()).orElseThrow();
+        long run = Math.max(old.runMicros() + 1, bench.store().micros());
+        return shelf.put(point.job(), old.endedMicros(), run, old.serial(), rest)
+                .thenCompose(written -> bench.board()
+                        .record(point.narrowedTo(written.name(), rest.tables().size()), run));
+    }
+
+    /** A point that opens after the next look at the jobs reads that these are given up, and does not go on with them. */
+    private CompletableFuture<Void> deleteChains(List<ChainBook.Chain> some) {
+        long now = bench.store().micros();
+        List<String> objects = new ArrayList<>();
+        return chains.record(some.stream()
+                        .filter(it -> !it.isGivenUp())
+                        .map(it -> it.givenUpAt(now))
+                        .toList())
+                .thenCompose(givenUp -> Async.forEach(
+                        some, AT_ONCE, chain -> objectsIn(chain.folder()).thenApply(objects::addAll)))
+                .thenCompose(listed -> withLeave(objects, shelf.bucket()::delete));
+    }
+
+    /** It comes last, since a bucket that locks old versions must not keep the other chains' objects too. */
+    private CompletableFuture<Void> finishChains(List<ChainBook.Chain> some) {
+        long longAgo = beganMicros - LATE_PUTS_LAND_WITHIN.toMillis() * 1000;
+        List<String> versioned = new ArrayList<>();
+        return Async.forEach(
+                        some,
                         AT_ONCE,
-                        it -> shelf.bucket().delete(chain + it.name())));
+                        chain -> shelf.bucket()
+                                .hasOldVersions(chain.folder())
+                                .thenApply(has -> has && versioned.add(chain.folder())))
+                .thenCompose(asked -> withLeave(versioned, shelf.bucket()::deleteOldVersions))
+                .thenCompose(deleted -> Async.forEach(
+                        some.stream()
+                                .filter(it -> it.isGivenUp() && it.givenUpMicros() < longAgo)
+                                .toList(),
+                        AT_ONCE,
+                        chains::forget));
+    }
+
+    /** The first, or nothing. */
+    private CompletableFuture<String> problemOf(PruningPlan plan, List<String> listedChains) {
+        List<String> problems = new ArrayList<>(plan.problems());
+        return Async.forEach(
+                        listedChains.stream().filter(it -> !plan.knowsOf(it)).toList(),
+                        1,
+                        chain -> problems.isEmpty()
+                                ? objectsIn(chain)
+                                        .thenApply(it -> !it.isEmpty() && problems.add(PruningPlan.unknown(chain)))
+                                : Async.done())
+                .thenApply(looked -> problems.stream().findFirst().orElse(""));
     }
 }

@@ -21,9 +21,9 @@ import java.util.regex.Pattern;
  * The objects of backups in one bucket. Several clusters may use one bucket, and even one backup's name: each deletes only its own.
  *
  * <pre>
- * backups/BACKUP/points/ID.ENDED.RUN.CLUSTER.DIGEST     a {@link PointManifest}. It is written last
- * backups/BACKUP/chains/CLUSTER/CHAIN/DIGEST            a {@link ChainManifest}, or a file of rows
- * backups/BACKUP/chains/CLUSTER/CHAIN/spoiled           the chain has a damaged object, so no later point goes on with it
+ * backups/BACKUP/points/ID.ENDED.RUN.CLUSTER.SERIAL.DIGEST  a {@link PointManifest}. It is written last
+ * backups/BACKUP/chains/CLUSTER/CHAIN/DIGEST                a {@link ChainManifest}, or a file of rows
+ * backups/BACKUP/chains/CLUSTER/CHAIN/spoiled               the chain has a damaged object, so no later point goes on with it
  * </pre>
  */
 record BackupShelf(Bucket bucket, Buckets.Compressor compressor) {
@@ -32,16 +32,17 @@ record BackupShelf(Bucket bucket, Buckets.Compressor compressor) {
     /** A point of a million tables has less. */
     private static final int MOST_MANIFEST_BYTES = 256 << 20;
 
-    private static final Pattern POINT =
-            Pattern.compile(".*/([0-9a-z-]+)\\.([0-9a-f]{16})\\.([0-9a-f]{16})\\.([0-9a-f]{16})\\.[0-9a-f]{64}");
+    private static final Pattern POINT = Pattern.compile(
+            ".*/([0-9a-z-]+)\\.([0-9a-f]{16})\\.([0-9a-f]{16})\\.([0-9a-f]{16})(?:\\.([0-9a-f]{16}))?\\.[0-9a-f]{64}");
     private static final HexFormat HEX = HexFormat.of();
 
     /**
      * What the name of a point's manifest says.
      *
      * @param runMicros when the run that wrote it began. Two movers may each write a manifest of one point, and both are right
+     * @param serial counts the backup's points. Zero, and not in the name, before format level 7
      */
-    record Point(String name, String id, long endedMicros, long runMicros, long cluster) {
+    record Point(String name, String id, long endedMicros, long runMicros, long cluster, long serial) {
         static Optional<Point> named(String name) {
             Matcher parts = POINT.matcher(name);
             return parts.matches()
@@ -50,7 +51,8 @@ record BackupShelf(Bucket bucket, Buckets.Compressor compressor) {
                             parts.group(1),
                             HexFormat.fromHexDigitsToLong(parts.group(2)),
                             HexFormat.fromHexDigitsToLong(parts.group(3)),
-                            HexFormat.fromHexDigitsToLong(parts.group(4))))
+                            HexFormat.fromHexDigitsToLong(parts.group(4)),
+                            parts.group(5) == null ? 0 : HexFormat.fromHexDigitsToLong(parts.group(5))))
                     : Optional.empty();
         }
     }
@@ -61,7 +63,7 @@ record BackupShelf(Bucket bucket, Buckets.Compressor compressor) {
         return new BackupShelf(buckets.named(bucket), buckets.compressor());
     }
 
-    private static String pointsOf(String backup) {
+    static String pointsOf(String backup) {
         return "backups/" + backup + "/points/";
     }
 
@@ -77,7 +79,8 @@ record BackupShelf(Bucket bucket, Buckets.Compressor compressor) {
                         .toList());
     }
 
-    CompletableFuture<Written> put(BackupJob point, long endedMicros, long runMicros, PointManifest manifest) {
+    CompletableFuture<Written> put(
+            BackupJob point, long endedMicros, long runMicros, long serial, PointManifest manifest) {
         return put(
                 pointsOf(point.subject())
                         + String.join(
@@ -86,7 +89,7 @@ record BackupShelf(Bucket bucket, Buckets.Compressor compressor) {
                                 HEX.toHexDigits(endedMicros),
                                 HEX.toHexDigits(runMicros),
                                 HEX.toHexDigits(manifest.cluster()),
-                                ""),
+                                serial == 0 ? "" : HEX.toHexDigits(serial) + "."),
                 manifest);
     }
 

@@ -49,6 +49,11 @@ public record JobOutcome(
         return new JobOutcome(job, State.FAILED, cause, micros, "", 0, 0, Optional.empty());
     }
 
+    /** Of a point that keeps only some of its tables. */
+    JobOutcome narrowedTo(String otherManifest, long fewerTables) {
+        return new JobOutcome(job, state, cause, endedMicros, otherManifest, fewerTables, bytes, reverted);
+    }
+
     boolean hasEnded() {
         return state != State.RUNNING;
     }

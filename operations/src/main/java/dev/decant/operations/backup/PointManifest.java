@@ -8,6 +8,7 @@ import dev.decant.store.format.Tag;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -50,6 +51,14 @@ record PointManifest(
                         .mapToObj(it -> new Count(it, began.of(it)))
                         .toList(),
                 tables.stream().sorted(Comparator.comparing(Entry::name)).toList());
+    }
+
+    PointManifest onlyOf(Set<TableRef> some) {
+        return new PointManifest(
+                cluster,
+                site,
+                counts,
+                tables.stream().filter(it -> some.contains(it.ref())).toList());
     }
 
     Optional<Entry> table(String name) {

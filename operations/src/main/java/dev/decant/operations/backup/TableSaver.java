@@ -7,6 +7,7 @@ import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Storage;
@@ -17,7 +18,6 @@ import dev.decant.store.backup.SavedFile;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.Bucket;
-import dev.decant.store.port.DamagedObject;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,34 +71,70 @@ final class TableSaver {
         }
     }
 
+    /**
+     * What the savers of one point have in common.
+     *
+     * @param isOverdue whether a table that has got nowhere for so long is to be left out
+     */
+    record Common(long cluster, ChainBook chains, FileLoads loads, ReadShare share, Predicate<Duration> isOverdue) {}
+
     private final JobRun run;
     private final BackupBench bench;
     private final BackupJob point;
     private final String name;
-    private final long cluster;
+    private final Common common;
+    private final ChainReview review;
     private final long beganAt;
+    private long advancedAt;
+    private Optional<Unavailable> leftOutFor = Optional.empty();
     private Optional<ChainHead> head;
     private Optional<Draft> draft = Optional.empty();
 
-    TableSaver(JobRun run, String name, long cluster, Optional<ChainHead> head) {
+    TableSaver(JobRun run, String name, Common common, Optional<ChainHead> head) {
         this.run = run;
         this.bench = run.bench();
         this.point = run.job();
         this.name = name;
-        this.cluster = cluster;
+        this.common = common;
+        this.review = new ChainReview(run, common.loads, common.share);
         this.head = head;
         this.beganAt = bench.ports().loop().nanos();
+        this.advancedAt = beganAt;
     }
 
     /** Empty if the site can have acknowledged no write to a table that still has this name. */
     CompletableFuture<Optional<ChainHead>> save() {
-        return run.persist(() -> bench.catalog()
+        return run.persist(() -> tryToSave().exceptionallyCompose(this::leaveOutIfOverdue))
+                .thenCompose(saved -> leftOutFor.isPresent() ? failedFuture(leftOutFor.get()) : completedFuture(saved));
+    }
+
+    /** Only while the bucket answers. In its outage, the point could not end anyway. */
+    private CompletableFuture<Optional<ChainHead>> leaveOutIfOverdue(Throwable failure) {
+        if (!(Async.cause(failure) instanceof Unavailable cause)
+                || !common.isOverdue.test(Duration.ofNanos(bench.ports().loop().nanos() - advancedAt))) {
+            return failedFuture(failure);
+        }
+        return bench.shelf(point.bucket())
+                .bucket()
+                .get(BackupShelf.pointsOf(point.subject()) + "none", 0, 1)
+                .handle((answered, outage) -> {
+                    if (outage != null) {
+                        advancedAt = bench.ports().loop().nanos();
+                        throw cause;
+                    }
+                    leftOutFor = Optional.of(cause);
+                    return Optional.empty();
+                });
+    }
+
+    private CompletableFuture<Optional<ChainHead>> tryToSave() {
+        return bench.catalog()
                 .load(name)
                 .thenCompose(facts -> readingOf(facts)
                         .map(reading -> draftFor(reading)
                                 .thenCompose(it -> saveShards(reading, it).thenCompose(saved -> finish(reading, it)))
                                 .thenApply(Optional::of))
-                        .orElseGet(() -> completedFuture(Optional.empty()))));
+                        .orElseGet(() -> completedFuture(Optional.empty())));
     }
 
     private Optional<Reading> readingOf(TableFacts facts) {
@@ -141,29 +178,29 @@ final class TableSaver {
         }
         Optional<PointManifest.Entry> last =
                 head.filter(it -> it.era().equals(reading.era)).map(ChainHead::table);
-        return last.map(this::goingOnFrom)
+        return last.map(review::review)
                 .orElseGet(() -> completedFuture(Optional.empty()))
-                .thenApply(before -> {
-                    String chain = before.isPresent()
-                            ? last.orElseThrow().chain()
-                            : BackupShelf.chainsOf(point.subject(), cluster)
-                                    + HexFormat.of()
-                                            .toHexDigits(bench.ports()
-                                                    .loop()
-                                                    .random()
-                                                    .nextLong()) + "/";
-                    draft = Optional.of(new Draft(reading.era, chain, before));
-                    return draft.get();
+                .thenCompose(before -> {
+                    if (before.isEmpty()) {
+                        head = head.filter(it -> last.isEmpty());
+                    }
+                    return (before.isPresent()
+                                    ? completedFuture(last.orElseThrow().chain())
+                                    : newChain(reading))
+                            .thenApply(chain -> {
+                                draft = Optional.of(new Draft(reading.era, chain, before));
+                                return draft.get();
+                            });
                 });
     }
 
-    private CompletableFuture<Optional<ChainManifest>> goingOnFrom(PointManifest.Entry last) {
-        return bench.shelf(point.bucket())
-                .read(last)
-                .thenApply(it -> Optional.of(it).filter(manifest -> !manifest.isOutgrown()))
-                .exceptionallyCompose(failure -> Async.cause(failure) instanceof DamagedObject
-                        ? completedFuture(Optional.empty())
-                        : failedFuture(failure));
+    /** The record comes before the first object, or no pruning would ever delete that. */
+    private CompletableFuture<String> newChain(Reading reading) {
+        String chain = BackupShelf.chainsOf(point.subject(), common.cluster)
+                + HexFormat.of().toHexDigits(bench.ports().loop().random().nextLong()) + "/";
+        return common.chains
+                .record(List.of(common.chains.chainOf(TableRef.of(name, reading.table.number()), chain)))
+                .thenApply(recorded -> chain);
     }
 
     private CompletableFuture<Void> saveShards(Reading reading, Draft into) {
@@ -212,6 +249,7 @@ final class TableSaver {
                                     files));
                     into.cuts.put(index, saved.end());
                     if (!saved.files().isEmpty()) {
+                        advancedAt = bench.ports().loop().nanos();
                         run.advanced();
                     }
                 }));
@@ -275,19 +313,22 @@ final class TableSaver {
         });
     }
 
-    /** Else one lost object would spoil every later point of the table. It costs a call for each thousand objects, and reads none. */
+    /** Else one lost or frozen object would spoil later points until its turn to be read. It costs a call for each thousand objects. */
     private CompletableFuture<Void> requireWhole(PointManifest.Entry entry, ChainManifest manifest) {
         return bench.shelf(point.bucket()).bucket().list(entry.chain()).thenAccept(listed -> {
-            Map<String, Long> sizes =
-                    listed.stream().collect(Collectors.toMap(Bucket.Entry::name, Bucket.Entry::bytes, Math::max));
-            if (sizes.containsKey(BackupShelf.SPOILED)
+            Map<String, Long> sizes = listed.stream()
+                    .filter(it -> !it.isFrozen())
+                    .collect(Collectors.toMap(Bucket.Entry::name, Bucket.Entry::bytes, Math::max));
+            if (listed.stream().anyMatch(it -> it.name().equals(BackupShelf.SPOILED))
                     || !sizes.containsKey(entry.manifest())
                     || manifest.files().stream().anyMatch(it -> sizes.getOrDefault(it.name(), -1L) != it.bytes())) {
                 head = Optional.empty();
                 draft = Optional.empty();
+                review.report(entry, "an object is missing, damaged or frozen");
                 throw new Unavailable("a new chain for table " + name + ", as an object in " + entry.chain()
-                        + " is missing or damaged");
+                        + " is missing, damaged or frozen");
             }
+            common.share.count(manifest.files());
             run.advanced();
         });
     }

@@ -5,18 +5,22 @@ import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.Generations;
 import dev.decant.protocol.support.MetadataReads;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** A partition whose rows operators replace, from any site. */
-record OperatorRows(Ports ports, MetadataPartition partition) {
-    CompletableFuture<Optional<MetadataRow>> here(String key) {
+public record OperatorRows(Ports ports, MetadataPartition partition) {
+    public CompletableFuture<Optional<MetadataRow>> here(String key) {
         return MetadataReads.line(ports, partition, key);
     }
 
-    CompletableFuture<Optional<MetadataRow>> inAnySite(String key) {
+    public CompletableFuture<Optional<MetadataRow>> inAnySite(String key) {
         return MetadataReads.line((from, limit) -> ports.metadata().settle(partition, from, limit), key);
     }
 
@@ -28,14 +32,37 @@ record OperatorRows(Ports ports, MetadataPartition partition) {
                         : CompletableFuture.failedFuture(failure));
     }
 
+    /** See {@link Generations}. */
+    public CompletableFuture<Long> generationOf(String key) {
+        return inReach(key)
+                .thenApply(row -> Generations.of(stampOf(row), ports.loop().wallMicros()));
+    }
+
+    /** @param value from the row that is there */
+    public CompletableFuture<MetadataRow> change(
+            String key, OptionalLong generation, Function<Optional<MetadataRow>, byte[]> value) {
+        return inReach(key).thenCompose(before -> replace(key, before, value.apply(before), generation));
+    }
+
     /** The new row outranks the one before, whatever the clocks show. Of two on either side of a cut, the later clock wins. */
-    CompletableFuture<MetadataRow> replace(String key, Optional<MetadataRow> before, byte[] value) {
-        MetadataRow row = new MetadataRow(
-                key,
-                Math.max(
-                        before.map(MetadataRow::stamp).orElse(0L) + 1,
-                        ports.loop().wallMicros()),
-                value);
+    public CompletableFuture<MetadataRow> replace(String key, Optional<MetadataRow> before, byte[] value) {
+        return replace(key, before, value, OptionalLong.empty());
+    }
+
+    /** The same, unless the row has been replaced since that generation. If it has that value by now, as after an earlier try, all is well. */
+    CompletableFuture<MetadataRow> replace(
+            String key, Optional<MetadataRow> before, byte[] value, OptionalLong generation) {
+        long seen =
+                Generations.forCall(generation, stampOf(before), ports.loop().wallMicros());
+        if (stampOf(before) > seen) {
+            return CompletableFuture.completedFuture(before.filter(it -> Arrays.equals(it.value(), value))
+                    .orElseThrow(() -> Generations.overtaken(key)));
+        }
+        MetadataRow row = new MetadataRow(key, seen + 1, value);
         return ports.metadata().write(partition, List.of(row)).thenApply(written -> row);
+    }
+
+    private static long stampOf(Optional<MetadataRow> row) {
+        return row.map(MetadataRow::stamp).orElse(0L);
     }
 }

@@ -9,6 +9,7 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.RecordCodec;
 import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -29,14 +30,17 @@ public final class Pins {
         this.pageLines = limits.partitionPageLines();
     }
 
-    public CompletableFuture<?> set(TableRef table, boolean isPinned) {
+    public CompletableFuture<Long> generationOf(String table) {
+        return rows.generationOf(table);
+    }
+
+    public CompletableFuture<?> set(TableRef table, boolean isPinned, OptionalLong generation) {
         return ports.level()
                 .require(FormatLevel.V5, "pinning a table")
-                .thenCompose(reached -> rows.inReach(table.name()))
-                .thenCompose(before -> rows.replace(
+                .thenCompose(reached -> rows.change(
                         table.name(),
-                        before,
-                        encode(isPinned ? table.incarnation().orElseThrow() : LIFTED)));
+                        generation,
+                        before -> encode(isPinned ? table.incarnation().orElseThrow() : LIFTED)));
     }
 
     CompletableFuture<Boolean> isPinnedInAnySite(TableRef table) {

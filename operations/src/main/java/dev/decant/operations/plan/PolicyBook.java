@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
@@ -81,8 +82,12 @@ public final class PolicyBook {
                 .reduce(settings.limits().usagePeriod(), BinaryOperator.minBy(Comparator.naturalOrder()));
     }
 
+    public CompletableFuture<Long> generationOf(String name) {
+        return policies.generationOf(Policy.checkedName(name));
+    }
+
     /** To set it as it is changes nothing, so its timer runs on. */
-    public CompletableFuture<Standing> set(Policy wanted) {
+    public CompletableFuture<Standing> set(Policy wanted, OptionalLong generation) {
         Policy policy = wanted.checked();
         byte[] value = encode(Optional.of(policy));
         return ports.level()
@@ -101,7 +106,7 @@ public final class PolicyBook {
                     }
                     return before.filter(it -> Arrays.equals(it.value(), value))
                             .map(CompletableFuture::completedFuture)
-                            .orElseGet(() -> policies.replace(policy.name(), before, value));
+                            .orElseGet(() -> policies.replace(policy.name(), before, value, generation));
                 })
                 .thenCompose(row -> withLastRun(learn(row).orElseThrow()));
     }
@@ -120,10 +125,13 @@ public final class PolicyBook {
     }
 
     /** Harmless to repeat, but a name that no policy has ever had is a mistake. */
-    public CompletableFuture<?> delete(String name) {
+    public CompletableFuture<?> delete(String name, OptionalLong generation) {
         return policies.inReach(Policy.checkedName(name))
                 .thenCompose(before -> policies.replace(
-                        name, Optional.of(before.orElseThrow(() -> unknown(name))), encode(Optional.empty())))
+                        name,
+                        Optional.of(before.orElseThrow(() -> unknown(name))),
+                        encode(Optional.empty()),
+                        generation))
                 .thenAccept(this::learn);
     }
 

@@ -45,6 +45,10 @@ public enum Event {
     OBJECTS_DELETED,
     /** Another cluster of this id may be using the bucket that is the subject, so nothing is deleted there. */
     BUCKET_SHARED,
+    /** The backup that is the subject keeps something in its bucket that is due to go. */
+    PRUNING_FAILED,
+    /** A point has found an earlier object of its backup missing or unreadable, and saves that table anew. */
+    BACKUP_DAMAGED,
     SUCCESSOR_NAMED,
     /** An operator's word admits it before it has joined. The subject is its replica. */
     SUCCESSOR_VOUCHED_FOR,

@@ -8,6 +8,7 @@ import dev.decant.operations.backup.BackupJob;
 import dev.decant.operations.backup.BackupSchedule;
 import dev.decant.operations.backup.JobOutcome;
 import dev.decant.operations.backup.PointChoice;
+import dev.decant.operations.backup.ScheduleChange;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
@@ -30,18 +31,29 @@ public record BackupRoutes(BackupCommands backups) implements RouteGroup {
     private static final String NEVER = "never";
     private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9_.:-]{0,127}");
 
-    record Schedule(String bucket, String tablePrefix, String every, Duration keep) {
+    record Schedule(
+            String bucket,
+            @Nullable String tablePrefix,
+            @Nullable String every,
+            @Nullable Duration keep) {
         Schedule {
-            tablePrefix = checkedPrefix(tablePrefix);
-            every = requireNonNullElse(every, "1h");
-            keep = requireNonNullElse(keep, Duration.ofDays(35));
+            checkedPrefix(tablePrefix);
             require(bucket != null, "give \"bucket\": the name of one in the topology");
-            require(keep.compareTo(BackupCommands.LONGEST) <= 0, "\"keep\" must be at most 36500d");
+            require(keep == null || keep.compareTo(BackupCommands.LONGEST) <= 0, "\"keep\" must be at most 36500d");
             require(
-                    every.equals(NEVER)
+                    every == null
+                            || every.equals(NEVER)
                             || (Durations.parse(every).compareTo(BackupCommands.LEAST_EVERY) >= 0
                                     && Durations.parse(every).compareTo(BackupCommands.LONGEST) <= 0),
                     "\"every\" must be from 5s to 36500d, or \"never\"");
+        }
+
+        ScheduleChange toChange() {
+            return new ScheduleChange(
+                    bucket,
+                    Optional.ofNullable(tablePrefix),
+                    Optional.ofNullable(every).map(it -> it.equals(NEVER) ? Duration.ZERO : Durations.parse(it)),
+                    Optional.ofNullable(keep));
         }
     }
 
@@ -80,7 +92,8 @@ public record BackupRoutes(BackupCommands backups) implements RouteGroup {
             String every,
             Duration keep,
             String site,
-            @Nullable Long ageMillis) {
+            @Nullable Long ageMillis,
+            @Nullable String pruningProblem) {
         static BackupJson of(BackupCommands.Shown shown) {
             BackupSchedule it = shown.schedule();
             return new BackupJson(
@@ -90,7 +103,8 @@ public record BackupRoutes(BackupCommands backups) implements RouteGroup {
                     it.every().isZero() ? NEVER : Durations.format(it.every()),
                     it.keep(),
                     shown.site(),
-                    shown.age().map(Duration::toMillis).orElse(null));
+                    shown.age().map(Duration::toMillis).orElse(null),
+                    shown.pruningProblem().orElse(null));
         }
     }
 
@@ -106,6 +120,10 @@ public record BackupRoutes(BackupCommands backups) implements RouteGroup {
                                                 "backups",
                                                 all.stream().map(BackupJson::of).toList()))))
                 .in(Route.Lane.LISTING);
+        routes.get(
+                PATH + "/generation",
+                Role.OPERATOR,
+                call -> backups.generationOf(nameIn(call)).thenApply(GenerationCalls::reply));
         routes.put(PATH, Role.OPERATOR, this::put).actingOnEveryRepeat();
         routes.get(
                 PATH,
@@ -114,7 +132,7 @@ public record BackupRoutes(BackupCommands backups) implements RouteGroup {
         routes.delete(
                         PATH,
                         Role.OPERATOR,
-                        call -> backups.delete(nameIn(call))
+                        call -> backups.delete(nameIn(call), GenerationCalls.generationIn(call))
                                 .thenApply(deleted -> Reply.json(200, Map.of("name", nameIn(call)))))
                 .actingOnEveryRepeat();
         routes.post(
@@ -138,13 +156,7 @@ public record BackupRoutes(BackupCommands backups) implements RouteGroup {
     }
 
     private CompletableFuture<Reply> put(ApiCall call) {
-        Schedule wanted = call.body(Schedule.class);
-        return backups.put(
-                        nameIn(call),
-                        wanted.bucket(),
-                        wanted.tablePrefix(),
-                        wanted.every().equals(NEVER) ? Duration.ZERO : Durations.parse(wanted.every()),
-                        wanted.keep())
+        return backups.put(nameIn(call), call.body(Schedule.class).toChange(), GenerationCalls.generationIn(call))
                 .thenApply(it -> Reply.json(200, BackupJson.of(it)));
     }
 

@@ -29,10 +29,18 @@ public record LevelRoutes(StoreClient store) implements RouteGroup {
     public void addTo(Routes routes) {
         LevelHold hold = new LevelHold(store);
         routes.get("/v1/level", Role.READER, call -> show());
-        routes.post("/v1/level/hold", Role.OPERATOR, call -> hold.hold().thenCompose(held -> show()))
+        routes.get(
+                "/v1/level/generation", Role.OPERATOR, call -> hold.generation().thenApply(GenerationCalls::reply));
+        routes.post(
+                        "/v1/level/hold",
+                        Role.OPERATOR,
+                        call -> hold.hold(GenerationCalls.generationIn(call)).thenCompose(held -> show()))
                 .withoutBody()
                 .actingOnEveryRepeat();
-        routes.post("/v1/level/resume", Role.OPERATOR, call -> hold.release().thenCompose(released -> show()))
+        routes.post(
+                        "/v1/level/resume",
+                        Role.OPERATOR,
+                        call -> hold.release(GenerationCalls.generationIn(call)).thenCompose(released -> show()))
                 .withoutBody()
                 .actingOnEveryRepeat();
     }

@@ -115,16 +115,22 @@ public record PolicyRoutes(PolicyBook policies) implements RouteGroup {
                                                 all.stream().map(Shown::of).toList()))))
                 .in(Route.Lane.LISTING);
         routes.get(ONE, Role.READER, call -> policies.get(call.path("name")).thenApply(PolicyRoutes::reply));
+        routes.get(
+                ONE + "/generation",
+                Role.OPERATOR,
+                call -> policies.generationOf(call.path("name")).thenApply(GenerationCalls::reply));
         routes.put(
                         ONE,
                         Role.OPERATOR,
-                        call -> policies.set(call.body(Wanted.class).named(call.path("name")))
+                        call -> policies.set(
+                                        call.body(Wanted.class).named(call.path("name")),
+                                        GenerationCalls.generationIn(call))
                                 .thenApply(PolicyRoutes::reply))
                 .actingOnEveryRepeat();
         routes.delete(
                         ONE,
                         Role.OPERATOR,
-                        call -> policies.delete(call.path("name"))
+                        call -> policies.delete(call.path("name"), GenerationCalls.generationIn(call))
                                 .thenApply(deleted -> Reply.json(200, Map.of("name", call.path("name")))))
                 .actingOnEveryRepeat();
     }

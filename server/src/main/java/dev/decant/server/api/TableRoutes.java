@@ -106,6 +106,10 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
         routes.put("/v1/tables/{table}/home", Role.OPERATOR, this::giveHome)
                 .withQuery("id")
                 .actingOnEveryRepeat();
+        routes.get(
+                "/v1/tables/{table}/pin/generation",
+                Role.OPERATOR,
+                call -> pins.generationOf(call.table()).thenApply(GenerationCalls::reply));
         routes.put("/v1/tables/{table}/pin", Role.OPERATOR, call -> pin(call, true))
                 .withQuery("id")
                 .withoutBody()
@@ -128,7 +132,8 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
             if (!which.allows(table.table().incarnation().orElseThrow())) {
                 throw which.notFound();
             }
-            return pins.set(table.table(), isPinned).thenCompose(set -> show(200, table, call));
+            return pins.set(table.table(), isPinned, GenerationCalls.generationIn(call))
+                    .thenCompose(set -> show(200, table, call));
         });
     }
 

@@ -22,6 +22,8 @@ public final class RarePaths {
             Event.OBJECTS_DELETED,
             // It takes a second cluster, which no seed or story has. ClonedClusterTest demands it.
             Event.BUCKET_SHARED,
+            Event.PRUNING_FAILED,
+            Event.BACKUP_DAMAGED,
             Event.FILE_BUILT_AGAIN);
 
     private RarePaths() {}

@@ -51,7 +51,12 @@ public final class Clocks {
 
     /** How far the wall clock is ahead of true time. */
     public long aheadMicros() {
-        return wallMicros() - EPOCH_MICROS - timeline.now() / 1000;
+        return wallMicros() - trueMicros(timeline);
+    }
+
+    /** What a right clock shows. */
+    public static long trueMicros(EventQueue timeline) {
+        return EPOCH_MICROS + timeline.now() / 1000;
     }
 
     void sleptFor(long nanos) {

@@ -21,15 +21,18 @@ import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.check.RecoveryChecks;
 import dev.decant.sim.check.Violation;
 import dev.decant.sim.machine.Answers;
+import dev.decant.sim.machine.Clocks;
 import dev.decant.sim.machine.SeededRandom;
 import dev.decant.sim.nodes.SimulatedBucket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -42,6 +45,9 @@ final class BackupTraffic {
     private static final String BACKUP = "b";
     private static final int MOST_RESTORES = 4;
     private static final int RESTORES_AT_THE_END = 10;
+
+    /** While two of three clocks are right, the cluster's time is no further from the truth. */
+    private static final long CLOCKS_ERR_MICROS = 100_000;
 
     /** @param began for each table */
     private record Point(String id, Map<String, History.Start> began, Map<String, History.Start> ended) {}
@@ -58,6 +64,11 @@ final class BackupTraffic {
     private final Duration keep;
     private final List<Point> points = new ArrayList<>();
     private final List<Restore> restores = new ArrayList<>();
+    private final Map<String, Long> endedMicros = new HashMap<>();
+
+    /** The tables whose restores were accepted within their points' {@code keep}. From then on a restore holds its point. */
+    private final Set<String> begunInTime = new HashSet<>();
+
     private final int firstSite;
     private int site = -1;
     private boolean isOver;
@@ -102,7 +113,8 @@ final class BackupTraffic {
                 .filter(it -> !it.startsWith(SimulatedBucket.ARCHIVES))
                 .toList();
         if (!saved.isEmpty()) {
-            Consumer<String> fault = random.chance(0.5) ? bucket::lose : bucket::damage;
+            Consumer<String> fault =
+                    random.pick(List.<Consumer<String>>of(bucket::lose, bucket::damage, bucket::freeze));
             fault.accept(random.pick(saved));
         }
     }
@@ -153,6 +165,7 @@ final class BackupTraffic {
                 .thenApply(outcome -> {
                     if (outcome.state() == JobOutcome.State.DONE && point.ended.isEmpty()) {
                         point.ended.putAll(now());
+                        endedMicros.put(point.id, outcome.endedMicros());
                         world.trace().note("", () -> "point " + point.id + " is done");
                     }
                     return outcome;
@@ -171,8 +184,9 @@ final class BackupTraffic {
         TableRequest shape = new TableRequest(random.pick(world.placements()), random.oneOf(1, 4), "", 0);
         PointChoice choice =
                 new PointChoice(SimulatedBucket.NAME, BACKUP, from, Optional.of(point.id), Optional.empty());
-        return server.ask(
-                role -> role.backups().restore(TableRef.named(restore.table), shape, choice, Optional.empty(), "sim"));
+        return server.ask(role ->
+                        role.backups().restore(TableRef.named(restore.table), shape, choice, Optional.empty(), "sim"))
+                .thenApply(created -> !hasOutlived(point) && begunInTime.add(restore.table));
     }
 
     /** After the recovery. A new point must end, and it and some earlier ones must restore. */
@@ -186,6 +200,9 @@ final class BackupTraffic {
         Point last = awaitNewPoint(ending);
         List<Restore> earlier = List.copyOf(restores);
         tables.forEach(table -> restoreAtTheEnd(last, table));
+        done().stream()
+                .filter(it -> keep.toDays() == 0 && !it.equals(last) && !hasOutlived(it))
+                .forEach(it -> restoreAtTheEnd(it, random.pick(tables)));
         for (int left = RESTORES_AT_THE_END - tables.size(); left > 0; left--) {
             restoreAtTheEnd(random.pick(done()), random.pick(tables));
         }
@@ -217,7 +234,7 @@ final class BackupTraffic {
         Optional<Throwable> failure = world.await(restore(server(), point, from)
                 .handle((created, thrown) -> Optional.ofNullable(thrown).map(Async::cause)));
         String cause = failure.map(Throwable::getMessage).orElse("");
-        if (failure.isEmpty() || bucket.explains(cause) || mayHaveExpired(point)) {
+        if (failure.isEmpty() || bucket.explains(cause) || mayHaveGone(point, from, server())) {
             return;
         } else if (!cause.contains("has the table")) {
             throw new Violation("backup", "point %s is done, but its restore is refused: %s", point.id, cause);
@@ -229,8 +246,18 @@ final class BackupTraffic {
                         List.of());
     }
 
-    private boolean mayHaveExpired(Point point) {
-        return keep.toDays() == 0 && !point.equals(points.get(points.size() - 1));
+    private boolean hasOutlived(Point point) {
+        long age = Clocks.trueMicros(world.timeline()) - Objects.requireNonNull(endedMicros.get(point.id));
+        return age + CLOCKS_ERR_MICROS > keep.toMillis() * 1000;
+    }
+
+    /** A live table keeps its latest point for good. The schedule makes points too, so only the catalog knows which that is. */
+    private boolean mayHaveGone(Point point, String table, SimulatedProcess<ServerRole> server) {
+        long ended = Objects.requireNonNull(endedMicros.get(point.id));
+        return hasOutlived(point)
+                && (checker.history(table).isDeletionSent()
+                        || world.await(server.ask(role -> role.backups().points(BACKUP, "", 1000))).items().stream()
+                                .anyMatch(it -> !it.manifest().isEmpty() && it.endedMicros() > ended));
     }
 
     private Optional<TableStatus> statusOf(Restore restore, SimulatedProcess<ServerRole> server) {
@@ -257,7 +284,8 @@ final class BackupTraffic {
     /** A table whose restore has failed is deleted, once its cause has been checked. */
     private void deleteIfFailed(Restore restore, SimulatedProcess<ServerRole> server, TableStatus status) {
         status.restoreFailure().ifPresent(cause -> {
-            if (!bucket.explains(cause) && !mayHaveExpired(restore.point)) {
+            if (!bucket.explains(cause)
+                    && (begunInTime.contains(restore.table) || !mayHaveGone(restore.point, restore.from, server))) {
                 throw new Violation("backup", "point %s is done, but %s", restore.point.id, cause);
             }
             Answers.detach(

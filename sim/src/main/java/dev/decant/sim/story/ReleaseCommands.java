@@ -11,6 +11,7 @@ import dev.decant.store.catalog.LevelHold;
 import dev.decant.store.catalog.StoreClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -27,8 +28,8 @@ record ReleaseCommands(StoryWorld stage) {
         return switch (words.verb()) {
             case "upgrade" -> restart(words.word(1), Release.THIS);
             case "downgrade" -> restart(words.word(1), Release.UNTOLD);
-            case "hold-level" -> ask(words, store -> new LevelHold(store).hold());
-            case "resume-level" -> ask(words, store -> new LevelHold(store).release());
+            case "hold-level" -> ask(words, store -> new LevelHold(store).hold(OptionalLong.empty()));
+            case "resume-level" -> ask(words, store -> new LevelHold(store).release(OptionalLong.empty()));
             case "level" -> ask(words, store -> store.level().require(FormatLevel.LATEST, "it"));
             default -> heard(words.word(1));
         };

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -146,7 +147,7 @@ public final class Story {
     }
 
     private void rise() {
-        world.await(new LevelHold(world.nodes().clientIn(0)).release());
+        world.await(new LevelHold(world.nodes().clientIn(0)).release(OptionalLong.empty()));
         await(StoryCommand.of("await level"));
     }
 

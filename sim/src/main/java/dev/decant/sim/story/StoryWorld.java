@@ -15,6 +15,7 @@ import dev.decant.store.format.Group;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
 /** Where a story plays: a world with no random faults, one table, production's limits, and the same checks as a random run. */
@@ -54,7 +55,7 @@ record StoryWorld(
         }
         world.found();
         if (deploy.has("old-level")) {
-            world.await(new LevelHold(world.nodes().clientIn(0)).hold());
+            world.await(new LevelHold(world.nodes().clientIn(0)).hold(OptionalLong.empty()));
         }
 
         Limits limits = new StoryLimits(

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -109,7 +110,9 @@ final class Fleet {
 
     void pin(int site, String table, boolean isPinned) {
         TableRef ref = table(table).table();
-        ask(site, server -> server.pins().set(ref, isPinned).thenApply(set -> true));
+        ask(
+                site,
+                server -> server.pins().set(ref, isPinned, OptionalLong.empty()).thenApply(set -> true));
     }
 
     void cap(long bytesPerSecond) {

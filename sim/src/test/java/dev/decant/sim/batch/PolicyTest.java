@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -186,7 +187,9 @@ class PolicyTest {
         assertThat(later.progress().fraction()).isBetween(0.3, 0.9);
         assertThat(later.waitingFor().orElseThrow()).contains("window");
 
-        fleet.ask(WEST, server -> server.policies().delete("p").thenApply(deleted -> true));
+        fleet.ask(
+                WEST,
+                server -> server.policies().delete("p", OptionalLong.empty()).thenApply(deleted -> true));
         fleet.await(ofMinutes(2), () -> fleet.shapeOf("t").equals("cold/1"));
     }
 
@@ -289,7 +292,7 @@ class PolicyTest {
     }
 
     private void set(int site, Policy policy) {
-        fleet.ask(site, server -> server.policies().set(policy));
+        fleet.ask(site, server -> server.policies().set(policy, OptionalLong.empty()));
     }
 
     private PolicyRun lastRun(String name) {

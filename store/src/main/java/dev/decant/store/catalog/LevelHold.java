@@ -6,9 +6,11 @@ import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.Generations;
 import dev.decant.protocol.support.MetadataReads;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,7 +23,7 @@ public record LevelHold(StoreClient store) {
     private static final MetadataPartition PARTITION = MetadataPartition.everywhere("level-hold");
     private static final int PAGE_LINES = 1000;
 
-    /** Its stamp counts the holds and releases, so it is odd during a hold. */
+    /** Its stamp rises with each hold and release, and is odd during a hold. */
     private static final String HELD = "held";
 
     private static final long BEGUN = 1;
@@ -32,9 +34,18 @@ public record LevelHold(StoreClient store) {
         return rows(store.metadata()::read).thenApply(LevelHold::isHeld);
     }
 
+    /** See {@link Generations}. In a cut, as this site has heard. */
+    public CompletableFuture<Long> generation() {
+        return rows(store.metadata()::settle)
+                .exceptionallyCompose(failure -> Async.cause(failure) instanceof Unavailable
+                        ? rows(store.metadata()::read)
+                        : CompletableFuture.failedFuture(failure))
+                .thenApply(rows -> Generations.of(stampIn(rows), store.loop().wallMicros()));
+    }
+
     /** Done once every site has the hold. If a site is cut off it fails, and the hold spreads when the cut heals. */
-    public CompletableFuture<Void> hold() {
-        return set(true).thenCombine(store.level().read(), (rows, level) -> {
+    public CompletableFuture<Void> hold(OptionalLong generation) {
+        return set(true, generation).thenCombine(store.level().read(), (rows, level) -> {
             String beyond = risingTo(level.code() + 1);
             if (rows.stream().anyMatch(it -> it.key().compareTo(beyond) > 0 && it.stamp() == BEGUN)) {
                 throw new RequestRefused(
@@ -47,26 +58,35 @@ public record LevelHold(StoreClient store) {
         });
     }
 
-    public CompletableFuture<Void> release() {
-        return set(false).thenAccept(rows -> {});
+    public CompletableFuture<Void> release(OptionalLong generation) {
+        return set(false, generation).thenAccept(rows -> {});
     }
 
-    private CompletableFuture<List<MetadataRow>> set(boolean isWanted) {
-        // A second try is needed if this site had not heard of the last change.
-        return trySet(isWanted)
-                .thenCompose(
-                        rows -> isHeld(rows) == isWanted ? CompletableFuture.completedFuture(rows) : trySet(isWanted))
+    private CompletableFuture<List<MetadataRow>> set(boolean isWanted, OptionalLong generation) {
+        // Without a generation, a second try is needed if this site had not heard of the last change.
+        return trySet(isWanted, generation)
+                .thenCompose(rows -> isHeld(rows) == isWanted || generation.isPresent()
+                        ? CompletableFuture.completedFuture(rows)
+                        : trySet(isWanted, generation))
                 .thenApply(rows -> {
                     if (isHeld(rows) != isWanted) {
-                        throw new Unavailable("another operator is changing the hold of the level");
+                        throw generation.isPresent()
+                                ? Generations.overtaken("the hold of the level")
+                                : new Unavailable("another operator is changing the hold of the level");
                     }
                     return rows;
                 });
     }
 
-    private CompletableFuture<List<MetadataRow>> trySet(boolean isWanted) {
+    private CompletableFuture<List<MetadataRow>> trySet(boolean isWanted, OptionalLong generation) {
         return rows(store.metadata()::read)
-                .thenCompose(rows -> isHeld(rows) == isWanted ? Async.done() : write(HELD, changesIn(rows) + 1))
+                .thenCompose(rows -> {
+                    long seen = Generations.forCall(
+                            generation, stampIn(rows), store.loop().wallMicros());
+                    return stampIn(rows) > seen
+                            ? Async.done()
+                            : write(HELD, seen + ((seen % 2 == 1) == isWanted ? 2 : 1));
+                })
                 .thenCompose(written -> rows(store.metadata()::settle));
     }
 
@@ -88,10 +108,10 @@ public record LevelHold(StoreClient store) {
     }
 
     private static boolean isHeld(List<MetadataRow> rows) {
-        return changesIn(rows) % 2 == 1;
+        return stampIn(rows) % 2 == 1;
     }
 
-    private static long changesIn(List<MetadataRow> rows) {
+    private static long stampIn(List<MetadataRow> rows) {
         return rows.stream()
                 .filter(it -> it.key().equals(HELD))
                 .mapToLong(MetadataRow::stamp)

@@ -66,8 +66,10 @@ public final class LoggingEventListener implements EventListener {
                     REPLICA_SET_ASIDE,
                     REMAINS_KEPT,
                     ARCHIVE_UNREADABLE,
+                    BACKUP_DAMAGED,
                     REPLICAS_DIFFERED -> Level.ERROR;
-            case LEASE_LAPSED, HANDSHAKE_OUTWAITED, STEP_FAILED, ORDER_VOID, BUCKET_SHARED -> Level.WARN;
+            case LEASE_LAPSED, HANDSHAKE_OUTWAITED, STEP_FAILED, ORDER_VOID, PRUNING_FAILED, BUCKET_SHARED ->
+                Level.WARN;
             case READ_REPAIRED,
                     REQUEST_REPEATED,
                     LOAD_OVERTAKEN,
