@@ -33,13 +33,15 @@ public record BucketConfig(
         require((folder == null) != (endpoint == null), "give a bucket either a folder or an endpoint");
         require(folder == null || folder.startsWith("/"), "a bucket's folder must be an absolute path");
         require(endpoint == null || isEndpoint(endpoint), "a bucket's endpoint must be http(s)://HOST[:PORT]");
+        require(endpoint == null || bucket != null, "give bucket, the name that it has at the endpoint");
+        // Stores differ in the names that they allow. These are safe in a path.
         require(
-                endpoint == null || (bucket != null && bucket.matches("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]")),
-                "give bucket, the name that it has at the endpoint");
+                bucket == null || bucket.matches("\\w[\\w.-]{0,254}"),
+                "a bucket's name may have only letters, digits, dots, hyphens and underscores");
         require(
                 endpoint == null || (isKey(accessKey) && isKey(secretKey)),
                 "give the bucket's accessKey and secretKey");
-        require(region.matches("[a-z0-9-]{1,63}"), "a bucket's region must be a name such as " + USUAL_REGION);
+        require(region.matches("[\\w-]{1,63}"), "a bucket's region must be a name such as " + USUAL_REGION);
         require(timeout.compareTo(Duration.ofSeconds(1)) >= 0, "a bucket's timeout must be at least 1s");
     }
 

@@ -183,6 +183,18 @@ class MisbehavingStoreTest {
     }
 
     @Test
+    void otherStoresNamesAreSentAsTheyAre() {
+        String endpoint = "http://127.0.0.1:" + listener.getLocalPort();
+        BucketConfig config = new BucketConfig(null, endpoint, "Shop_Backups", "RegionOne", "a", "s", null);
+        answers = request ->
+                request.startsWith("GET /Shop_Backups?") && request.contains("/RegionOne/s3/") ? page(WHOLE) : "";
+
+        Bucket other = ConfiguredBuckets.open(Map.of("main", config), Runnable::run).named("main");
+
+        assertThat(other.list("f/").join()).isEmpty();
+    }
+
+    @Test
     void aFrozenObjectIsNoOutage() {
         answers = request -> request.contains("list-type")
                 ? page(WHOLE + object("f/a", "GLACIER") + object("f/b", "DEEP_ARCHIVE") + object("f/c", "GLACIER_IR"))

@@ -71,13 +71,20 @@ final class YamlToJson extends SafeConstructor {
         }
     }
 
-    /** Keys stay text, or a site that is called {@code no} would become one that is called {@code false}. */
+    /**
+     * Keys stay text, or a site that is called {@code no} would become one that is called {@code false}. So do values that look like
+     * fractions or dates, of which a topology has none: a bucket's key {@code 12e345} would become "Infinity".
+     */
     @Override
     protected void flattenMapping(MappingNode node) {
         node.getValue().stream()
                 .map(NodeTuple::getKeyNode)
                 .filter(key -> key instanceof ScalarNode && !key.getTag().equals(Tag.MERGE))
                 .forEach(key -> key.setTag(Tag.STR));
+        node.getValue().stream()
+                .map(NodeTuple::getValueNode)
+                .filter(value -> value.getTag().equals(Tag.FLOAT) || value.getTag().equals(Tag.TIMESTAMP))
+                .forEach(value -> value.setTag(Tag.STR));
         super.flattenMapping(node);
     }
 }

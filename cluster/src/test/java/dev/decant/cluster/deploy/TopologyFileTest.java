@@ -84,6 +84,23 @@ class TopologyFileTest {
                 .hasMessageContaining("not listed under buckets");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "decant, auto, 004512e3400000000000001",
+        "decant, auto, .inf",
+        "decant, auto, 2027-01-10",
+        "shop_backups, auto, key",
+        "ShopBackups, RegionOne, key"
+    })
+    void aBucketIsTakenAsItIsWritten(String bucket, String region, String key, @TempDir Path dir) throws IOException {
+        String buckets = "buckets: {main: {endpoint: 'http://127.0.0.1:1', bucket: %s, region: %s, accessKey: %s, secretKey: s}}\n"
+                .formatted(bucket, region, key);
+
+        assertThat(read(dir, buckets + ALIASED).buckets().get("no").get("main"))
+                .extracting(BucketConfig::bucket, BucketConfig::region, BucketConfig::accessKey)
+                .containsExactly(bucket, region, key);
+    }
+
     @Test
     void anEmptyFileAndAnInvisibleCharacterAreNamed(@TempDir Path dir) throws IOException {
         Path file = dir.resolve("topology.yaml");
