@@ -267,11 +267,11 @@ tests:
   - name: a clone uses the bucket
     interval: 1m
     input_series:
-      - {series: 'decant_events_total{site="a", event="bucket-shared"}', values: 0+6x10}
+      - {series: 'decant_events_total{site="a", event="bucket-unclaimed"}', values: 0+6x10}
     promql_expr_test:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 10m
-        exp_samples: [{labels: '{alertname="DecantBucketShared", site="a"}', value: 1}]
+        exp_samples: [{labels: '{alertname="DecantBucketUnclaimed", site="a"}', value: 1}]
 
   - name: a backup is damaged, and is not pruned twice in a row
     interval: 10m

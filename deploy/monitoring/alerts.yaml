@@ -167,11 +167,11 @@ groups:
         annotations:
           summary: "Archived tables get 503 in {{ $labels.site }}: their bucket does not answer, or has lost an object. The nodes' logs name it."
 
-      - alert: DecantBucketShared
-        expr: sum by (site) (increase(decant_events_total{event="bucket-shared"}[5m])) > 3
+      - alert: DecantBucketUnclaimed
+        expr: sum by (site) (increase(decant_events_total{event="bucket-unclaimed"}[10m])) > 3
         labels: {severity: ticket}
         annotations:
-          summary: "Another cluster with the same id may use a bucket of {{ $labels.site }}, so nothing is deleted there, and erasures wait. The movers' logs say what to do."
+          summary: "{{ $labels.site }} deletes nothing from a bucket, and erasures wait, as this cluster may run on copies of another's disks. If it is the original, run `decant bucket claim`."
 
       - alert: DecantBackupLate
         expr: min by (backup) (decant_backup_age_seconds) > 2 * max by (backup) (decant_backup_interval_seconds) + 3600

@@ -1480,6 +1480,29 @@ paths:
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
+  /v1/buckets/{bucket}/claim:
+    post:
+      tags: [Backups]
+      operationId: claimBucket
+      summary: Let this cluster delete in a bucket
+      description: A cluster that may run on copies of another's disks deletes nothing. After an upgrade from 0.7.0, or a reboot of all machines, this says that it is the original. Any other cluster of its id then stops deleting there.
+      x-role: operator
+      parameters: [{name: bucket, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                relabel: {type: boolean, description: "Takes a bucket that lacks this site's labels, as one does that was emptied or replaced."}
+      responses:
+        "200":
+          description: The bucket is claimed.
+          content: {application/json: {schema: {type: object, required: [bucket], properties: {bucket: {type: string}}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
   /v1/level:
     get:
       tags: [Sites]

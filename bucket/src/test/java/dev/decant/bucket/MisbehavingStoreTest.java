@@ -189,7 +189,8 @@ class MisbehavingStoreTest {
         answers = request ->
                 request.startsWith("GET /Shop_Backups?") && request.contains("/RegionOne/s3/") ? page(WHOLE) : "";
 
-        Bucket other = ConfiguredBuckets.open(Map.of("main", config), Runnable::run).named("main");
+        Bucket other =
+                ConfiguredBuckets.open(Map.of("main", config), Runnable::run).named("main");
 
         assertThat(other.list("f/").join()).isEmpty();
     }

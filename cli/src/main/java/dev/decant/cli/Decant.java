@@ -11,6 +11,7 @@ import dev.decant.cli.verb.AuditLogVerb;
 import dev.decant.cli.verb.BackgroundVerbs;
 import dev.decant.cli.verb.BackupVerb;
 import dev.decant.cli.verb.BatchVerbs;
+import dev.decant.cli.verb.BucketVerbs;
 import dev.decant.cli.verb.DocVerbs;
 import dev.decant.cli.verb.DoctorVerb;
 import dev.decant.cli.verb.FeedVerbs;
@@ -77,6 +78,7 @@ public final class Decant {
             SiteVerbs.class,
             LevelVerbs.class,
             RepairVerbs.class,
+            BucketVerbs.class,
             BackupVerb.class,
             RestoreVerb.class,
             TokenVerbs.class,

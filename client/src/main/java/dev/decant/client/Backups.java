@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Backups to a bucket, which the storage nodes write, and restores and reverts from them. Times are RFC 3339, in UTC. */
 public final class Backups {
+    public record Claimed(String bucket) {}
+
+    private record Claim(boolean relabel) {}
+
     private final Transport transport;
 
     public enum State {
@@ -188,6 +192,15 @@ public final class Backups {
 
     public Call<Point> point(String name, String id) {
         return transport.call(Request.get("backups", name, "points", id), Point.class);
+    }
+
+    /**
+     * Lets this cluster delete in the bucket, and no other of its id. Never call it in a copy whose original needs that bucket.
+     *
+     * @param relabel true to take a bucket that lacks this site's labels, as one does that was emptied or replaced
+     */
+    public Call<Claimed> claimBucket(String bucket, boolean relabel) {
+        return transport.call(Request.post("buckets", bucket, "claim").body(new Claim(relabel)), Claimed.class);
     }
 
     /** The oldest first. */

@@ -11,6 +11,7 @@ import dev.decant.server.api.AuditRoutes;
 import dev.decant.server.api.BackgroundRoutes;
 import dev.decant.server.api.BackupRoutes;
 import dev.decant.server.api.BatchRoutes;
+import dev.decant.server.api.BucketRoutes;
 import dev.decant.server.api.DocumentRoutes;
 import dev.decant.server.api.DocumentWrites;
 import dev.decant.server.api.FeedRoutes;
@@ -104,6 +105,7 @@ final class ApiServer implements ProcessRole {
                         role.repairs(),
                         components.store(),
                         () -> components.store().charters().get().thenApply(StoreAdmin::idOf)),
+                new BucketRoutes(role.buckets()),
                 new LevelRoutes(components.store()),
                 new SiteRoutes(loop, components.settings(), components.reports(), role.repairs(), role.siteCommands()),
                 new NodeRoutes(components.ports(), components.settings(), components.nodes(), role.nodes()),

@@ -166,7 +166,9 @@ public final class Deployment {
     }
 
     private Buckets bucketsOf(Machine machine) {
-        return shape.hasBucket() ? world.nodes().bucket().seenFrom(machine) : Buckets.NONE;
+        return shape.hasBucket() || world.nodes().hasArchive()
+                ? world.nodes().bucket().seenFrom(machine)
+                : Buckets.NONE;
     }
 
     private Settings settings(Machine machine, Ports ports, StoreClient store) {

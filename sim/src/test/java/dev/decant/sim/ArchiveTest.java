@@ -26,6 +26,8 @@ import dev.decant.store.format.ShardState;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.replica.ReplicaSnapshot;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -254,7 +256,7 @@ class ArchiveTest {
     @Test
     void aMissingObjectFailsItsKeysAndStopsNoReplication() {
         Storage archived = move("cold");
-        bucket.hide(objectsIn("east").get(0));
+        bucket.hide(Collections.min(objectsIn("east"), Comparator.comparingLong(bucket::bytesUnder)));
         List<String> lost = documents.keySet().stream()
                 .filter(key -> get(0, key).equals("Unavailable"))
                 .toList();
@@ -469,16 +471,14 @@ class ArchiveTest {
     }
 
     @Test
-    void neitherAPurgeNorTheMarksLeaveVersionsForGood() {
+    void aPurgeLeavesNoVersions() {
         bucket.keepVersions(true);
         move("cold");
         move("hot");
 
         world.runFor(Duration.ofMinutes(6));
 
-        assertThat(bucket.versions())
-                .noneMatch(it -> it.startsWith(SimulatedBucket.ARCHIVES))
-                .hasSizeLessThan(60);
+        assertThat(bucket.versions()).isEmpty();
     }
 
     @Test

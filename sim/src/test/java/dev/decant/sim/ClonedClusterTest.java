@@ -48,7 +48,7 @@ class ClonedClusterTest {
             world = new World(seed, List.of("east"), SimulatedStore.Shape.of(3, StoreLimits.STANDARD));
             world.nodes().archiveCold();
             world.listen((machine, event, subject, detail) -> {
-                if (event == Event.BUCKET_SHARED) {
+                if (event == Event.BUCKET_UNCLAIMED) {
                     warnings.add(detail);
                 }
             });
@@ -102,6 +102,28 @@ class ClonedClusterTest {
             ask(role -> role.documents().delete(TABLE, Key.of("k" + KEYS)));
             world.runFor(Duration.ofSeconds(15));
             return move("cold", Optional.of(Duration.ofSeconds(1)));
+        }
+
+        void expectErasure() {
+            List<String> objects = world.nodes().bucket().archived();
+            String move = erase();
+            await(() -> status(move).erased());
+            assertThat(world.nodes().bucket().archived()).isNotEmpty().doesNotContainAnyElementsOf(objects);
+        }
+
+        void claim() {
+            ask(role -> role.buckets().claim("main", false));
+        }
+
+        void crashMovers() {
+            deployment.movers().forEach(it -> it.machine().crash());
+        }
+
+        void restartAll() {
+            world.nodes().nodes().forEach(SimulatedNode::restart);
+            deployment.members().forEach(SimulatedProcess::restart);
+            await(() -> world.nodes().unready().isEmpty());
+            world.runFor(Duration.ofSeconds(10));
         }
 
         MoveStatus status(String move) {
@@ -179,37 +201,48 @@ class ClonedClusterTest {
 
         first.expectAllDocuments();
         assertThat(bucket.names()).isEqualTo(objects);
-        assertThat(second.warnings).isNotEmpty().allMatch(it -> it.contains("marks/"));
+        assertThat(second.warnings).isNotEmpty().allMatch(it -> it.contains("decant bucket claim main"));
     }
 
     @Test
-    void norDoesOneThatDeletesItBeforeTheFirstHasShownItself() {
+    void norDoesOneThatDeletesItWhileTheFirstIsOff() {
         first.move("cold", Optional.empty());
+        first.world.runFor(Duration.ofMinutes(1));
+        List<String> objects = bucket.names();
         Cluster second = startFrom(copyDisks());
 
         second.ask(role -> role.tables().delete(TABLE, Duration.ZERO, Optional.empty(), "test"));
-        second.world.runFor(Duration.ofSeconds(10));
-        first.world.runFor(Duration.ofSeconds(25));
         second.world.runFor(LONG);
 
+        assertThat(bucket.names()).isEqualTo(objects);
         first.expectAllDocuments();
     }
 
     @Test
-    void theFirstLeavesTheClonesObjectsToo() {
-        first.move("cold", Optional.empty());
+    void norDoesOneThatWasCopiedBeforeTheFirstUsedTheBucket() {
         Cluster second = cloned();
-        second.world.runFor(Duration.ofSeconds(25));
+        first.move("cold", Optional.empty());
 
-        first.move("hot", Optional.empty());
-        first.world.runFor(LONG);
+        second.move("cold", Optional.empty());
+        List<String> objects = bucket.names();
+        second.move("hot", Optional.empty());
+        second.world.runFor(LONG);
 
-        second.expectAllDocuments();
-        assertThat(first.warnings).isNotEmpty();
+        assertThat(bucket.names()).isEqualTo(objects);
     }
 
     @Test
-    void aClusterThatWasRestoredFromOldDisksErasesOnceTheMarksAreDeleted() {
+    void theFirstErasesBesideAClone() {
+        first.move("cold", Optional.empty());
+        cloned().world.runFor(Duration.ofMinutes(1));
+
+        first.expectErasure();
+
+        assertThat(first.warnings).isEmpty();
+    }
+
+    @Test
+    void aClusterThatWasRestoredFromOldDisksErasesOnceItHasClaimedAndTheFirstThenStops() {
         first.move("cold", Optional.empty());
         List<String> objects = bucket.archived();
         Cluster restored = cloned();
@@ -217,24 +250,44 @@ class ClonedClusterTest {
         String move = restored.erase();
         restored.world.runFor(Duration.ofMinutes(2));
         assertThat(restored.status(move).erasure()).isEqualTo(MoveStatus.Erasure.PENDING);
-        assertThat(restored.status(move).waitingFor().orElseThrow()).contains("marks/");
+        assertThat(restored.status(move).waitingFor().orElseThrow()).contains("decant bucket claim main");
 
-        bucket.deleteMarks();
+        restored.claim();
         restored.await(() -> restored.status(move).erased());
         assertThat(bucket.archived()).isNotEmpty().doesNotContainAnyElementsOf(objects);
         restored.expectAllDocuments();
+        first.await(() -> !first.warnings.isEmpty());
     }
 
     @Test
-    void oneThatGoesOnFromItsLastDisksOnOtherMachinesNeedsNoOperator() {
+    void restartsOfAllProcessesAndRebootsInTurnNeedNoOperator() {
         first.move("cold", Optional.empty());
         first.world.runFor(Duration.ofMinutes(1));
-        Cluster moved = startFrom(copyDisks());
 
-        String move = moved.erase();
+        first.crashMovers();
+        first.world.nodes().nodes().forEach(SimulatedNode::kill);
+        first.restartAll();
+        for (SimulatedNode node : first.world.nodes().nodes()) {
+            first.crashMovers();
+            node.cutPower();
+            first.restartAll();
+        }
 
-        moved.await(() -> moved.status(move).erased());
-        assertThat(moved.warnings).isEmpty();
+        first.expectErasure();
+    }
+
+    @Test
+    void aRebootOfAllMachinesNeedsAClaim() {
+        first.move("cold", Optional.empty());
+        first.crashMovers();
+        first.deployment.servers().forEach(it -> it.machine().crash());
+        first.world.nodes().nodes().forEach(SimulatedNode::cutPower);
+        first.restartAll();
+        first.await(() -> !first.warnings.isEmpty());
+
+        first.claim();
+
+        first.expectErasure();
     }
 
     @Test

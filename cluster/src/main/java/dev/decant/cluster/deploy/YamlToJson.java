@@ -83,7 +83,8 @@ final class YamlToJson extends SafeConstructor {
                 .forEach(key -> key.setTag(Tag.STR));
         node.getValue().stream()
                 .map(NodeTuple::getValueNode)
-                .filter(value -> value.getTag().equals(Tag.FLOAT) || value.getTag().equals(Tag.TIMESTAMP))
+                .filter(value ->
+                        value.getTag().equals(Tag.FLOAT) || value.getTag().equals(Tag.TIMESTAMP))
                 .forEach(value -> value.setTag(Tag.STR));
         super.flattenMapping(node);
     }

@@ -93,8 +93,9 @@ class TopologyFileTest {
         "ShopBackups, RegionOne, key"
     })
     void aBucketIsTakenAsItIsWritten(String bucket, String region, String key, @TempDir Path dir) throws IOException {
-        String buckets = "buckets: {main: {endpoint: 'http://127.0.0.1:1', bucket: %s, region: %s, accessKey: %s, secretKey: s}}\n"
-                .formatted(bucket, region, key);
+        String buckets =
+                "buckets: {main: {endpoint: 'http://127.0.0.1:1', bucket: %s, region: %s, accessKey: %s, secretKey: s}}\n"
+                        .formatted(bucket, region, key);
 
         assertThat(read(dir, buckets + ALIASED).buckets().get("no").get("main"))
                 .extracting(BucketConfig::bucket, BucketConfig::region, BucketConfig::accessKey)

@@ -9,7 +9,6 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.rounds.SiteCounts;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.backup.BackupCalls;
-import dev.decant.store.catalog.BucketMarks;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.port.Buckets;
 import dev.decant.store.transfer.Errands;
@@ -29,8 +28,7 @@ record BackupBench(
         Replicas replicas,
         Catalog catalog,
         BackupBoard board,
-        SiteCounts counts,
-        BucketMarks marks) {
+        SiteCounts counts) {
     BackupShelf shelf(String bucket) {
         return BackupShelf.in(buckets, bucket);
     }

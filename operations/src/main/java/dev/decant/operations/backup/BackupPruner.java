@@ -133,9 +133,9 @@ final class BackupPruner {
 
     /** Making the plan may have taken long, and so may carrying it out. */
     private CompletableFuture<Void> requireLeave() {
-        return bench.marks()
-                .requireNoOther(shelf.bucket(), cluster, bench.settings().site())
-                .thenCompose(alone -> manifestsInUse())
+        return shelf.bucket()
+                .requireMayDelete()
+                .thenCompose(may -> manifestsInUse())
                 .thenAccept(used -> stopIf(!inUse.containsAll(used)));
     }
 

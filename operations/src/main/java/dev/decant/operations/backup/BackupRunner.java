@@ -15,7 +15,6 @@ import dev.decant.protocol.rounds.SiteCounts;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
-import dev.decant.store.catalog.BucketMarks;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.port.Buckets;
 import dev.decant.store.port.DamagedObject;
@@ -31,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** A mover's side of backups. It finds its site's schedules and jobs, and does those that are its own among the site's movers. */
 public final class BackupRunner {
@@ -58,9 +56,6 @@ public final class BackupRunner {
 
     private final Map<String, Long> prunedAt = new HashMap<>();
 
-    /** The buckets of every site's backups, as this site may take those over in a clone. */
-    private List<String> inUse = List.of();
-
     private List<BackupSchedule> schedules = List.of();
     private BackupBoard.Times times = new BackupBoard.Times(Map.of());
 
@@ -83,8 +78,7 @@ public final class BackupRunner {
                 new Replicas(store),
                 new Catalog(ports, limits),
                 board,
-                new SiteCounts(ports, limits, store.ballots()),
-                new BucketMarks(ports.loop(), ports.metadata(), store.limits()));
+                new SiteCounts(ports, limits, store.ballots()));
         this.owns = owns;
         this.repairs = repairs;
         this.handshake = handshake;
@@ -93,12 +87,7 @@ public final class BackupRunner {
 
     /** A mover without buckets could do none of the work, and does not look for it. */
     public List<PeriodicTask> routines() {
-        Set<String> buckets = bench.buckets().byName().keySet();
-        Stream<PeriodicTask> markers =
-                buckets.stream().map(name -> new BucketMarker(bench, name, () -> inUse.contains(name)).routine());
-        return buckets.isEmpty()
-                ? List.of()
-                : Stream.concat(Stream.of(polls), markers).toList();
+        return bench.buckets().byName().isEmpty() ? List.of() : List.of(polls);
     }
 
     /** Of this site's backups, as of the last look. */
@@ -141,7 +130,6 @@ public final class BackupRunner {
         return board.jobs(polled)
                 .thenCompose(jobs -> board.times(polled).thenAcceptBoth(board.schedules(polled), (read, all) -> {
                     times = read;
-                    inUse = all.stream().map(BackupSchedule::bucket).toList();
                     schedules = all.stream().filter(it -> isHere(it.site())).toList();
                     jobs.stream()
                             .filter(it -> isHere(it.site()))
@@ -175,9 +163,7 @@ public final class BackupRunner {
         boolean isPointDue = isDue(schedule, times) && hasPassed(scheduledAt, name, schedule.every());
         boolean hasScheduledLast = scheduledAt.containsKey(name)
                 && (!prunedAt.containsKey(name) || scheduledAt.get(name) - prunedAt.get(name) > 0);
-        if (bench.marks().hasWaitedForOthers()
-                && hasPassed(prunedAt, name, prunesEvery)
-                && (!isPointDue || hasScheduledLast)) {
+        if (hasPassed(prunedAt, name, prunesEvery) && (!isPointDue || hasScheduledLast)) {
             prunedAt.put(name, bench.ports().loop().nanos());
             return current(name)
                     .thenCompose(now -> now.isEmpty() ? Async.done() : new BackupPruner(bench, now.get()).prune());

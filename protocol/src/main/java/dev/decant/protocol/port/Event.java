@@ -43,8 +43,8 @@ public enum Event {
     ARCHIVE_UNREADABLE,
     /** Those of an archive's purged shard. */
     OBJECTS_DELETED,
-    /** Another cluster of this id may be using the bucket that is the subject, so nothing is deleted there. */
-    BUCKET_SHARED,
+    /** No process knows the claim of the bucket that is the subject, so nothing is deleted there. */
+    BUCKET_UNCLAIMED,
     /** The backup that is the subject keeps something in its bucket that is due to go. */
     PRUNING_FAILED,
     /** A point has found an earlier object of its backup missing or unreadable, and saves that table anew. */

@@ -15,7 +15,6 @@ import dev.decant.sim.check.InvariantChecker.Owner;
 import dev.decant.sim.nodes.DiskImage;
 import dev.decant.sim.nodes.Folder;
 import dev.decant.sim.nodes.Member;
-import dev.decant.sim.nodes.SimulatedBucket;
 import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.store.Call;
 import dev.decant.store.format.Group;
@@ -137,10 +136,7 @@ public final class ErasureChecker {
                             order.markerFloor(),
                             entry -> isLastDeletion(owner, entry, order.markerFloor()));
                     if (left.isEmpty() && shard.storage().compareTo(target.id()) < 0) {
-                        SimulatedBucket bucket = world.nodes().bucket();
-                        left = bucket.archived(member.id().site(), shard).stream()
-                                .filter(it -> !bucket.mayHaveLandedLate(it))
-                                .toList();
+                        left = world.nodes().bucket().archived(member.id().site(), shard);
                     }
                     if (!left.isEmpty() && !isRemoved(member.node())) {
                         throw new Violation(

@@ -20,8 +20,8 @@ public final class RarePaths {
             Event.OLD_FOLDER_KEPT,
             Event.ARCHIVE_UNREADABLE,
             Event.OBJECTS_DELETED,
-            // It takes a second cluster, which no seed or story has. ClonedClusterTest demands it.
-            Event.BUCKET_SHARED,
+            // No story has a bucket. ClonedClusterTest demands it.
+            Event.BUCKET_UNCLAIMED,
             Event.PRUNING_FAILED,
             Event.BACKUP_DAMAGED,
             Event.FILE_BUILT_AGAIN);

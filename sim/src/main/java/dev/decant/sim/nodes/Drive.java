@@ -90,6 +90,7 @@ public final class Drive {
     private final List<String> doubted = new ArrayList<>();
     private Optional<byte[]> note = Optional.empty();
     private Optional<byte[]> witnessed = Optional.empty();
+    private Optional<byte[]> inMemory = Optional.empty();
     private Predicate<ReplicaId> isUnreadable = replica -> false;
     private boolean isFull;
     private long bytes = BYTES;
@@ -299,7 +300,13 @@ public final class Drive {
         return () -> restores.forEach(Runnable::run);
     }
 
+    /** Whether the machine's memory has any claim of a bucket. */
+    public boolean hasClaim() {
+        return inMemory.isPresent();
+    }
+
     public void loseProofs() {
+        inMemory = Optional.empty();
         folders.values().forEach(folder -> folder.proof = null);
     }
 
@@ -440,6 +447,16 @@ public final class Drive {
                     note = Optional.of(unsyncedNotes.remove());
                 }
             });
+        }
+
+        @Override
+        public Optional<byte[]> inMemory() {
+            return inMemory;
+        }
+
+        @Override
+        public void keepInMemory(byte[] bytes) {
+            inMemory = Optional.of(bytes);
         }
 
         @Override

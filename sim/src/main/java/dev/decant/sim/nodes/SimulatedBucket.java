@@ -35,7 +35,10 @@ public final class SimulatedBucket {
 
     public static final String ARCHIVES = "archive/";
 
-    private static final String MARKS = "marks/";
+    /** How late a call that has failed may take effect. */
+    public static final Duration LATEST = Duration.ofMinutes(3);
+
+    private static final String LABELS = "labels/";
     private static final Duration LEAST = Duration.ofMillis(1);
 
     private final EventQueue timeline;
@@ -49,6 +52,7 @@ public final class SimulatedBucket {
     /** What calls reach in place of the bucket. */
     private @Nullable NavigableMap<String, byte[]> standIn;
 
+    private @Nullable CompletableFuture<Runnable> heldBack;
     private Duration slowest = Duration.ofMillis(20);
     private double failures;
     private boolean isDown;
@@ -60,7 +64,6 @@ public final class SimulatedBucket {
 
     private boolean keepsVersions;
     private boolean locksVersions;
-    private final Map<String, Integer> unanswered = new TreeMap<>();
 
     public SimulatedBucket(EventQueue timeline, SeededRandom random) {
         this.timeline = timeline;
@@ -84,12 +87,12 @@ public final class SimulatedBucket {
 
     /** Those of backups and archives. */
     public List<String> names() {
-        return objects.keySet().stream().filter(it -> !it.startsWith(MARKS)).toList();
+        return objects.keySet().stream().filter(it -> !it.startsWith(LABELS)).toList();
     }
 
-    /** As an operator does who knows that no other cluster uses this bucket. */
-    public void deleteMarks() {
-        objects.keySet().removeIf(it -> it.startsWith(MARKS));
+    /** With the claims. */
+    public List<String> labels() {
+        return objects.keySet().stream().filter(it -> it.startsWith(LABELS)).toList();
     }
 
     /** The objects that have archives' rows. */
@@ -103,11 +106,6 @@ public final class SimulatedBucket {
         String folder = new ArchiveNames(0, site, shard.group()).folderOf(shard);
         String ofAnyCluster = folder.substring(folder.indexOf('/', ARCHIVES.length()));
         return archived().stream().filter(it -> it.contains(ofAnyCluster)).toList();
-    }
-
-    /** Whether a put of it has failed, or its node has died before it heard the answer. Nothing can wait for such a put. */
-    public boolean mayHaveLandedLate(String name) {
-        return unanswered.containsKey(name);
     }
 
     /** As another cluster would. */
@@ -156,6 +154,13 @@ public final class SimulatedBucket {
     /** Archives are told that there is no such object, until {@link #showAll}. */
     public void hide(String name) {
         hidden.add(name);
+    }
+
+    /** The next put of an archive's rows fails, and lands when the result is run. */
+    public Runnable holdBackAPut() {
+        CompletableFuture<Runnable> landing = new CompletableFuture<>();
+        heldBack = landing;
+        return () -> Objects.requireNonNull(landing.getNow(null)).run();
     }
 
     public void refuseDeletes(boolean refuses) {
@@ -298,15 +303,16 @@ public final class SimulatedBucket {
 
         @Override
         public CompletableFuture<Void> put(String name, byte[] bytes) {
-            unanswered.merge(name, 1, Integer::sum);
+            if (heldBack != null && ArchiveNames.hasRows(name) && heldBack.complete(() -> plant(name, bytes))) {
+                return CompletableFuture.failedFuture(refusal("it answers 504", name));
+            }
             return call(name, () -> {
                         reached().put(name, bytes.clone());
                         mend(name);
-                        puts += name.startsWith(MARKS) ? 0 : 1;
+                        puts += name.startsWith(LABELS) ? 0 : 1;
                         return puts;
                     })
-                    .thenAccept(
-                            put -> unanswered.computeIfPresent(name, (same, count) -> count == 1 ? null : count - 1));
+                    .thenAccept(put -> {});
         }
 
         @Override
@@ -365,7 +371,7 @@ public final class SimulatedBucket {
                 Runnable end;
                 if (isDown || random.chance(failures)) {
                     if (random.chance(0.5)) {
-                        timeline.after(random.between(LEAST, Duration.ofMinutes(3)), () -> {
+                        timeline.after(random.between(LEAST, LATEST), () -> {
                             var unused = effect.get();
                         });
                     }

@@ -131,7 +131,11 @@ public final class SimulatedStore extends Backend {
 
     /** Before {@link #found}. The cluster begins as one that release 0.6.0 has made. */
     public void foundAtOldLevel() {
-        founding = Release.UNTOLD;
+        foundAs(Release.UNTOLD);
+    }
+
+    public void foundAs(Release release) {
+        founding = release;
     }
 
     /** Before {@link #found}. The placement {@code cold} is an archive. */

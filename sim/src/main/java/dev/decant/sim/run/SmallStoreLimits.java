@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 
 import dev.decant.protocol.row.Row;
 import dev.decant.sim.machine.SeededRandom;
+import dev.decant.sim.nodes.SimulatedBucket;
 import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.sim.store.Backend;
 import dev.decant.store.port.StoreLimits;
@@ -95,6 +96,17 @@ record SmallStoreLimits(
     @Override
     public int archiveBlockBytes() {
         return 60 * leafRows;
+    }
+
+    @Override
+    public Duration claimsEvery() {
+        return ofSeconds(15);
+    }
+
+    /** With a little more for a slow call and a clock that drifts. */
+    @Override
+    public Duration putsLandWithin() {
+        return SimulatedBucket.LATEST.plusSeconds(10);
     }
 
     @Override

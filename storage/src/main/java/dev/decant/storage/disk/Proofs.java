@@ -17,6 +17,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -66,10 +67,20 @@ public final class Proofs {
 
     /** Locks the replica's proof, and makes an empty one if there is none. */
     Proof take(long cluster, ReplicaId replica, Path dataFolder) throws IOException {
+        return take(HexFormat.of().toHexDigits(cluster) + "-" + replica, "replica " + replica, dataFolder);
+    }
+
+    /** A page of the node itself, of which it uses only the note. It is named for the folder, so a copy beside that gets another. */
+    Proof takeOfNode(Path dataFolder) throws IOException {
+        byte[] path = canonical(dataFolder).toString().getBytes(UTF_8);
+        return take("node-" + UUID.nameUUIDFromBytes(path), "the node of " + dataFolder, dataFolder);
+    }
+
+    private Proof take(String name, String what, Path dataFolder) throws IOException {
         if (folder == null) {
             return new Proof(ByteBuffer.allocateDirect(Proof.BYTES), boot, dataFolder, () -> {});
         }
-        Path file = folder.resolve(HexFormat.of().toHexDigits(cluster) + "-" + replica);
+        Path file = folder.resolve(name);
         Path owner = canonical(dataFolder);
         if (!Files.isDirectory(folder)) {
             // Systemd empties /dev/shm of what a user owns when that user logs out.
@@ -77,13 +88,13 @@ public final class Proofs {
         }
         synchronized (OPEN) {
             if (OPEN.contains(file)) {
-                throw Failures.foreign("replica " + replica + " is open already");
+                throw Failures.foreign(what + " is open already");
             }
             FileChannel channel = FileChannel.open(
                     file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
             try {
                 if (channel.tryLock() == null) {
-                    throw Failures.foreign("replica " + replica + " is in use by another process, which holds " + file);
+                    throw Failures.foreign(what + " is in use by another process, which holds " + file);
                 }
                 // A store into a hole of a full file system would kill the process.
                 while (channel.size() < Proof.BYTES) {

@@ -43,6 +43,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
 
     private final Path folder;
     private final Proofs proofs;
+    private final NodeMemory memory;
     private final Executor loop;
     private final DiskActivity activity;
     private final NoteFile note;
@@ -70,6 +71,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
             throws IOException {
         this.folder = setup.folder.toAbsolutePath();
         this.proofs = proofs;
+        this.memory = new NodeMemory(proofs, folder);
         this.loop = loop;
         this.activity = activity;
         claim(folder, Identity.ofNode(setup.node, setup.site));
@@ -262,6 +264,16 @@ public final class RocksDisks implements Disks, AutoCloseable {
     }
 
     @Override
+    public Optional<byte[]> inMemory() {
+        return memory.read();
+    }
+
+    @Override
+    public void keepInMemory(byte[] bytes) {
+        memory.keep(bytes);
+    }
+
+    @Override
     public Optional<byte[]> witnessed() {
         return witnessedAtStart;
     }
@@ -345,6 +357,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
         List<RocksDisk> disks = List.copyOf(open.values());
         disks.forEach(disk -> Async.detach(disk.close()));
         disks.forEach(disk -> disk.closed().join());
+        memory.close();
         upkeep.close();
         threads.close();
         engine.close();

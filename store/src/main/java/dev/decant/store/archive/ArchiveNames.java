@@ -24,7 +24,7 @@ public record ArchiveNames(long cluster, String site, long group) {
     private static final HexFormat HEX = HexFormat.of();
 
     /** The two parts {@code CLUSTER/SITE/} of a name. */
-    public static String pathOf(long cluster, String site) {
+    private static String pathOf(long cluster, String site) {
         // A site may have a name that no object can.
         String part = site.matches("[a-z0-9][a-z0-9_.-]*")
                 ? site
@@ -54,6 +54,10 @@ public record ArchiveNames(long cluster, String site, long group) {
         return from < to && to <= HashRange.ALL.to()
                 ? Optional.of(new Shard(group, parts.group(1), new HashRange(from, to)))
                 : Optional.empty();
+    }
+
+    public static boolean hasRows(String name) {
+        return name.startsWith("archive/") && name.contains(ROWS);
     }
 
     /** Of the shard that has this object or folder. */

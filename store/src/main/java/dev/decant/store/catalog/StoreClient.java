@@ -24,6 +24,7 @@ public final class StoreClient {
     private final Directory directory;
     private final CatalogHolders catalogHolders = new CatalogHolders(this);
     private final StoreLevel level = new StoreLevel(this);
+    private final Claims claims = new Claims(this);
     private final Quorums quorums;
     private final QuorumRows rows;
     private final CatalogStore catalog;
@@ -75,6 +76,10 @@ public final class StoreClient {
 
     public StoreLevel level() {
         return level;
+    }
+
+    public Claims claims() {
+        return claims;
     }
 
     public NodeRegister nodes() {

@@ -12,6 +12,7 @@ import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.Directory;
 import dev.decant.store.catalog.KeptViews;
 import dev.decant.store.catalog.LineKeeper;
+import dev.decant.store.catalog.OwnBuckets;
 import dev.decant.store.catalog.PermitCounters;
 import dev.decant.store.catalog.StoreAccess;
 import dev.decant.store.catalog.StoreClient;
@@ -62,6 +63,7 @@ public final class StoreNode implements Network.Service {
     private final PeriodicTask renewing;
     private final PeriodicTask calling;
     private final PeriodicTask levelling;
+    private final PeriodicTask claiming;
     private final long startedAt;
     private Optional<NodeNote> noted;
     private CompletableFuture<Void> noting = Async.done();
@@ -75,12 +77,14 @@ public final class StoreNode implements Network.Service {
     private Optional<List<Long>> firstListed = Optional.empty();
 
     /** @throws IllegalArgumentException if the data folder is another node's or another cluster's */
-    public StoreNode(NodePorts ports, NodeRef self, StoreAccess access, StoreLimits limits) {
-        this.ports = ports;
+    public StoreNode(NodePorts given, NodeRef self, StoreAccess access, StoreLimits limits) {
+        this.store = new StoreClient(given.loop(), given.network(), given.events(), access, limits);
+        OwnBuckets buckets = new OwnBuckets(given.buckets(), store);
+        this.ports = given.with(buckets.guarded());
+        this.claiming = buckets.routineOfNode();
         this.self = self;
         this.room = new RowRoom(limits);
         this.roomOfArchives = new RowRoom(limits);
-        this.store = new StoreClient(ports.loop(), ports.network(), ports.events(), access, limits);
         this.lease = new SiteLease(
                 store, () -> hosted.values().stream().anyMatch(HostedReplica::isToldToGoOn), () -> hasSeenFounding);
         store.quorums().patient().outwaitLags();
@@ -149,6 +153,7 @@ public final class StoreNode implements Network.Service {
             learning.hurry();
             return CompletableFuture.completedFuture(Call.NOTHING);
         });
+        store.claims().serve(own, ports.disks());
         transfers.serve(own);
         new BundleDesk(ports.loop(), limits, dispatcher).serve(own);
         this.backups = new BackupService(ports, store, transfers);
@@ -188,6 +193,7 @@ public final class StoreNode implements Network.Service {
         renewing.start();
         calling.start();
         levelling.start();
+        claiming.start();
         noted.ifPresent(note -> note.groups().forEach(this::host));
     }
 
@@ -202,6 +208,7 @@ public final class StoreNode implements Network.Service {
         renewing.stop();
         calling.stop();
         levelling.stop();
+        claiming.stop();
         return Async.map(List.copyOf(hosted.values()), it -> it.replica().stop())
                 .thenAccept(stopped -> {});
     }

@@ -47,6 +47,14 @@ public interface Bucket {
     /** What lies directly in the folder, in the order of the names. It may name a folder that has become empty. Each page has its own timeout. */
     CompletableFuture<List<Entry>> list(String folder);
 
+    /**
+     * Fails while this cluster may be a copy, whose original needs the objects. Deletions ask this themselves, so it is for a caller who
+     * gives up something else first.
+     */
+    default CompletableFuture<Void> requireMayDelete() {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** An object that is not there is no failure. A bucket with versioning only hides it, and keeps it as an <em>old version</em>. */
     CompletableFuture<Void> delete(String name);
 

@@ -64,6 +64,14 @@ public interface Disks {
     /** A loss of power may leave an earlier one, or none. */
     CompletableFuture<Void> keepWitnessed(byte[] heard);
 
+    /** What an earlier run on this folder has left in the machine's memory. A reboot loses it, and no copy of the disk has it. */
+    default Optional<byte[]> inMemory() {
+        return Optional.empty();
+    }
+
+    /** At most 128 bytes. It never fails, but may keep nothing. */
+    default void keepInMemory(byte[] bytes) {}
+
     /**
      * Leaves the open folder, with all that it has synced, among those that were set aside, and never as a spare one. The replica goes on. The two share their
      * files, so it takes no room at first. The result says whether an operator has taken it away, and blocks. It fails only with {@code Unavailable}.

@@ -14,6 +14,10 @@ public record NodePorts(
         EventListener events,
         Buckets buckets,
         Workers workersOfArchives) {
+    public NodePorts with(Buckets others) {
+        return new NodePorts(loop, network, files, disks, workers, events, others, workersOfArchives);
+    }
+
     /** An archive's replicas have threads of their own, since those wait for a bucket. */
     public NodePorts of(Group group) {
         return group.isArchive()

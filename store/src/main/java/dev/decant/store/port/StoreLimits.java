@@ -254,9 +254,14 @@ public interface StoreLimits {
         return 32 << 10;
     }
 
-    /** How often a mover shows in a bucket that its cluster still runs. A new process waits three times as long before it deletes. */
-    default Duration bucketMarkEvery() {
-        return Duration.ofSeconds(10);
+    /** How often a process passes on the buckets' claims, and a mover looks whether one is lacking. */
+    default Duration claimsEvery() {
+        return Duration.ofMinutes(1);
+    }
+
+    /** S3 takes a request for 15 minutes after it was signed. The rest is for the signer's clock, and for a slow body. */
+    default Duration putsLandWithin() {
+        return Duration.ofMinutes(20);
     }
 
     /** How often an archive's replica lists its shards in the bucket, for objects that a purge has left. */

@@ -6,8 +6,8 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.archive.ArchiveNames;
 import dev.decant.store.call.Call;
-import dev.decant.store.catalog.BucketMarks;
 import dev.decant.store.catalog.NodeRegister;
+import dev.decant.store.catalog.OpenPuts;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
@@ -17,8 +17,11 @@ import dev.decant.store.port.Network;
 import dev.decant.store.replica.Archive;
 import dev.decant.store.replica.LocalReplica;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -29,7 +32,7 @@ import java.util.stream.Collectors;
  * <p>A shard's objects go only once every replica of this site has purged it, and so has carried what it had, and none has a folder in
  * {@code aside/} that may refer to them. A tombstone goes first. It tells a disk that returns later that the objects are not lost, and lets
  * any replica delete what a late put has left. In every other case the objects stay, also if no replica knows their shard.
- * They also stay while {@link BucketMarks} show another cluster, whose copies of these replicas may have purged nothing.
+ * A cluster that may run on copies of these disks neither deletes nor puts a tombstone: see {@link Bucket#requireMayDelete}.
  */
 final class ObjectSweeper {
     private static final int SHARDS_AT_ONCE = 4;
@@ -48,19 +51,23 @@ final class ObjectSweeper {
     private final Archive archive;
     private final Salvage salvage;
     private final NodeRegister nodes;
-    private final BucketMarks marks;
     private final PeriodicTask rounds;
     private final Set<Shard> due = new TreeSet<>();
+    private final OpenPuts openPuts;
+
+    /** For shards with {@link OpenPuts}, since when no replica can begin another. */
+    private final Map<Shard, Long> quietSince = new TreeMap<>();
+
     private long listAt;
     private int failures;
 
-    ObjectSweeper(Workbench bench, Archive archive, Salvage salvage, NodeRegister nodes, BucketMarks marks) {
+    ObjectSweeper(Workbench bench, Archive archive, Salvage salvage, NodeRegister nodes) {
         this.bench = bench;
         this.run = bench.run();
         this.archive = archive;
         this.salvage = salvage;
         this.nodes = nodes;
-        this.marks = marks;
+        this.openPuts = new OpenPuts(bench.ports().loop(), bench.catalog(), bench.limits());
         // A node that starts does not load the bucket's client at once.
         this.listAt = bench.ports().loop().nanos()
                 + bench.limits().archiveSweepEvery().toNanos() / 8;
@@ -81,9 +88,52 @@ final class ObjectSweeper {
         rounds.hurry();
     }
 
-    /** For an erasure. Done once the bucket has no object of these shards, and no old version of one. */
+    /** For an erasure. Done once the bucket has no object of these shards, no old version of one, and can get none. */
     CompletableFuture<Void> empty(List<Shard> shards) {
-        return Async.forEach(shards, 1, this::empty);
+        if (shards.stream().anyMatch(archive::isUploading)) {
+            throw new Unavailable("an upload to the bucket is under way");
+        }
+        List<Shard> waiting = new ArrayList<>();
+        return Async.forEach(
+                        shards,
+                        1,
+                        it -> outwaitPuts(it).thenAccept(isOver -> {
+                            if (!isOver) {
+                                waiting.add(it);
+                            }
+                        }))
+                .thenCompose(looked -> {
+                    if (!waiting.isEmpty()) {
+                        throw new Unavailable(
+                                "the bucket has not confirmed an upload of storage %s, which may land for up to %d minutes"
+                                        .formatted(
+                                                waiting.get(0).storage(),
+                                                bench.limits().putsLandWithin().toMinutes()));
+                    }
+                    return Async.forEach(shards, 1, this::empty);
+                });
+    }
+
+    /** Says whether no put of the shard can land any more. The time counts from when all replicas have ended theirs. */
+    private CompletableFuture<Boolean> outwaitPuts(Shard shard) {
+        return openPuts.in(archive.names().folderOf(shard)).thenCompose(notes -> {
+            Long since = quietSince.get(shard);
+            if (notes.isEmpty()) {
+                quietSince.remove(shard);
+                return CompletableFuture.completedFuture(true);
+            } else if (since == null) {
+                return mayDelete(shard).thenApply(isQuiet -> {
+                    if (isQuiet) {
+                        quietSince.putIfAbsent(shard, bench.ports().loop().nanos());
+                    }
+                    return false;
+                });
+            }
+            return bench.ports().loop().nanos() - since
+                            < bench.limits().putsLandWithin().toNanos()
+                    ? CompletableFuture.completedFuture(false)
+                    : Async.forEach(notes, DELETES_AT_ONCE, openPuts::drop).thenApply(dropped -> true);
+        });
     }
 
     private Duration rest() {
@@ -153,11 +203,10 @@ final class ObjectSweeper {
     }
 
     private CompletableFuture<Void> empty(Shard shard) {
-        boolean wasUploading = archive.isUploading(shard);
         return sweep(shard)
                 .thenCompose(swept -> archive.bucket().list(archive.names().folderOf(shard)))
                 .thenAccept(left -> {
-                    if (wasUploading || !left.isEmpty()) {
+                    if (!left.isEmpty()) {
                         throw new Unavailable("the bucket keeps objects of storage " + shard.storage()
                                 + " until every replica has purged it, and has no folder in aside/");
                     }
@@ -191,19 +240,16 @@ final class ObjectSweeper {
         String tombstone = ArchiveNames.tombstoneOf(archive.names().folderOf(shard));
         return archive.bucket().get(tombstone, 0, 1).thenCompose(found -> {
             if (found.isPresent()) {
-                return requireNoOtherCluster().thenApply(alone -> true);
+                return CompletableFuture.completedFuture(true);
             }
             return noneNeedsAnObject(shard)
                     .thenCompose(none -> !none
                             ? CompletableFuture.completedFuture(false)
-                            : requireNoOtherCluster()
-                                    .thenCompose(alone -> archive.bucket().put(tombstone, new byte[1]))
+                            : archive.bucket()
+                                    .requireMayDelete()
+                                    .thenCompose(may -> archive.bucket().put(tombstone, new byte[1]))
                                     .thenApply(put -> true));
         });
-    }
-
-    private CompletableFuture<Void> requireNoOtherCluster() {
-        return marks.requireNoOther(archive.bucket(), archive.names().cluster(), bench.site());
     }
 
     /** Nothing is promised of a node that has been removed. */

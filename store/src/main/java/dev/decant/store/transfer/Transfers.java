@@ -9,7 +9,6 @@ import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.Handlers;
 import dev.decant.store.call.ReplicaCalls;
-import dev.decant.store.catalog.BucketMarks;
 import dev.decant.store.catalog.NodeRegister;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Lineage;
@@ -49,7 +48,6 @@ public final class Transfers implements ShardCopier {
     private final MetadataStore catalog;
     private final NodeRegister nodes;
     private final MarkReader marks;
-    private final BucketMarks bucketMarks;
     private final Deliveries deliveries;
     private final Dock dock;
     private final Shelf shelf;
@@ -65,7 +63,6 @@ public final class Transfers implements ShardCopier {
         this.limits = limits;
         this.quorums = quorums;
         this.marks = new MarkReader(quorums, limits);
-        this.bucketMarks = new BucketMarks(ports.loop(), catalog, limits);
         this.dock = new Dock(ports.loop(), ports.files(), limits);
         this.shelf = new Shelf(ports.loop(), ports.files(), limits);
         this.compared = new ComparedPieces(limits);
@@ -104,8 +101,7 @@ public final class Transfers implements ShardCopier {
         Carrier carrier = new Carrier(bench, receiver, salvage);
         leftovers.put(run.self().id(), new Leftover(bench, carrier, salvage));
         ErrandDesk desk = new ErrandDesk(run, ports.loop(), limits);
-        Optional<ObjectSweeper> sweeper =
-                run.archive().map(it -> new ObjectSweeper(bench, it, salvage, nodes, bucketMarks));
+        Optional<ObjectSweeper> sweeper = run.archive().map(it -> new ObjectSweeper(bench, it, salvage, nodes));
         new Eraser(bench, salvage, sweeper).serve(desk);
         desk.on(TransferCalls.SEND, new SentChunks(sender::send)::send);
         desk.on(TransferCalls.LOAD, (load, wanted) -> receiver.load(load));

@@ -68,7 +68,7 @@ public final class LoggingEventListener implements EventListener {
                     ARCHIVE_UNREADABLE,
                     BACKUP_DAMAGED,
                     REPLICAS_DIFFERED -> Level.ERROR;
-            case LEASE_LAPSED, HANDSHAKE_OUTWAITED, STEP_FAILED, ORDER_VOID, PRUNING_FAILED, BUCKET_SHARED ->
+            case LEASE_LAPSED, HANDSHAKE_OUTWAITED, STEP_FAILED, ORDER_VOID, PRUNING_FAILED, BUCKET_UNCLAIMED ->
                 Level.WARN;
             case READ_REPAIRED,
                     REQUEST_REPEATED,

@@ -1,0 +1,34 @@
+package dev.decant.sim.run;
+
+import dev.decant.protocol.port.Event;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.World;
+import dev.decant.sim.machine.Answers;
+import dev.decant.sim.nodes.SimulatedBucket;
+import java.time.Duration;
+
+/** The operator claims the bucket when a mover warns of it, but only if no machine's memory has a claim. Else the cluster must find that. */
+record LostClaims(Deployment deployment) {
+    void watch() {
+        World world = deployment.world();
+        world.listen((machine, event, subject, detail) -> {
+            if (event == Event.BUCKET_UNCLAIMED && !world.backend().isFenced(machine.site()) && isLost(world)) {
+                world.timeline().after(Duration.ofSeconds(1).toNanos(), () -> claimIn(machine.site()));
+            }
+        });
+    }
+
+    private static boolean isLost(World world) {
+        return world.nodes().nodes().stream()
+                .noneMatch(it -> !it.isDead()
+                        && !world.backend().isFenced(it.site())
+                        && it.drive().hasClaim());
+    }
+
+    private void claimIn(int site) {
+        deployment
+                .serversOf(site)
+                .forEach(server ->
+                        Answers.detach(server.ask(role -> role.buckets().claim(SimulatedBucket.NAME, false))));
+    }
+}
