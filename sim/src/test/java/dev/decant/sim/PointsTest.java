@@ -1,5 +1,8 @@
 package dev.decant.sim;
 
+import dev.decant.protocol.row.Amendments.Deadline;
+import dev.decant.protocol.rounds.Condition;
+import dev.decant.protocol.rounds.Change;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -384,6 +387,25 @@ class PointsTest {
 
         assertThat(cluster.restore("t", cluster.point())).contains("long");
         assertThat(cluster.told).hasSize(1);
+    }
+
+    /** Rounds give an absent key the least root, so a row that only the chain still has would hide what they write. */
+    @Test
+    void aChainKeepsNoRowsThatItsShardHasLost() {
+        Cluster cluster = new Cluster(1, "east");
+        cluster.move("t", "cold");
+        cluster.write("t", "lost");
+        cluster.schedule(Duration.ofDays(1));
+        cluster.point();
+        cluster.coldNodes().forEach(SimulatedNode::empty);
+        cluster.coldNodes().forEach(SimulatedNode::restart);
+        cluster.world.runFor(Duration.ofMinutes(1));
+        cluster.ask(role -> role.reopen("t"));
+        cluster.world.runFor(Duration.ofMinutes(1));
+        Change creation = new Change(Change.Kind.PUT, Condition.ABSENT, "{\"is\":\"new\"}".getBytes(UTF_8), Deadline.NONE);
+        cluster.ask(role -> role.rounds().write(TableRef.named("t"), Key.of("k0"), creation, Optional.empty(), () -> true));
+
+        assertThat(cluster.restore("t", cluster.point())).contains("new");
     }
 
     @Test

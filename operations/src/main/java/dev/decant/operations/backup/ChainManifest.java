@@ -1,5 +1,6 @@
 package dev.decant.operations.backup;
 
+import java.util.Optional;
 import dev.decant.store.backup.SavedFile;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.Tag;
@@ -19,8 +20,19 @@ record ChainManifest(
     /** Below these, a new chain would save nothing worth its cost. */
     private static final Size SMALL = new Size(256, 4L << 20);
 
-    /** @param mark the files have all that it stands for */
-    record Part(@Tag(1) Lineage mark, @Tag(2) List<SavedFile> files) {}
+    /**
+     * @param mark the files have all that it stands for
+     * @param reach they have nothing beyond it. Absent if that is the mark, as it is unless they are from several snapshots
+     */
+    record Part(@Tag(1) Lineage mark, @Tag(2) List<SavedFile> files, @Tag(64) Optional<Lineage> reach) {
+        static Part of(Lineage mark, List<SavedFile> files, Lineage reach) {
+            return new Part(mark, files, Optional.of(reach).filter(it -> !mark.covers(it)));
+        }
+
+        Lineage furthest() {
+            return reach.orElse(mark);
+        }
+    }
 
     record Size(@Tag(1) long files, @Tag(2) long bytes) {
         static final Size NOTHING = new Size(0, 0);

@@ -228,14 +228,20 @@ final class TableSaver {
                 point.bucket(),
                 into.chain,
                 into.cuts.getOrDefault(index, Key.first(shard.range().from())),
-                before.map(ChainManifest.Part::mark));
+                before.map(ChainManifest.Part::mark),
+                before.flatMap(ChainManifest.Part::reach));
         // Before, so that the rows are back if they had gone with old disks, and after, in case they went meanwhile.
         return requireProven(reading, source)
                 .thenCompose(proven -> bench.replicas().atReader(shard, reader -> ask(reader, save), run::isWanted))
                 .thenCompose(saved -> requireProven(reading, source).thenRun(() -> {
-                    List<SavedFile> files = new ArrayList<>((saved.isIncrement() ? before : begun)
-                            .map(ChainManifest.Part::files)
-                            .orElse(List.of()));
+                    if (begun.filter(it -> !saved.mark().covers(it.furthest())).isPresent()) {
+                        // The shard may have lost rows that the earlier pieces have.
+                        into.parts.remove(index);
+                        into.cuts.remove(index);
+                        return;
+                    }
+                    Optional<ChainManifest.Part> base = saved.isIncrement() ? before : begun;
+                    List<SavedFile> files = new ArrayList<>(base.map(ChainManifest.Part::files).orElse(List.of()));
                     saved.files().stream().filter(it -> !files.contains(it)).forEach(it -> {
                         files.add(it);
                         into.added.add(it);
@@ -243,10 +249,11 @@ final class TableSaver {
                     // Each piece has its own snapshot, so the next point must read the log from the earliest.
                     into.parts.put(
                             index,
-                            new ChainManifest.Part(
+                            ChainManifest.Part.of(
                                     begun.map(it -> it.mark().lower(saved.mark()))
                                             .orElse(saved.mark()),
-                                    files));
+                                    files,
+                                    base.map(it -> it.furthest().raise(saved.mark())).orElse(saved.mark())));
                     into.cuts.put(index, saved.end());
                     if (!saved.files().isEmpty()) {
                         advancedAt = bench.ports().loop().nanos();

@@ -30,6 +30,7 @@ public final class BackupCalls {
      *
      * @param id the same in all repeats of one request
      * @param since the chain has all that this stands for
+     * @param reach the chain has nothing beyond this, if that is further
      */
     public record Save(
             @Tag(1) long id,
@@ -37,7 +38,8 @@ public final class BackupCalls {
             @Tag(3) String bucket,
             @Tag(4) String folder,
             @Tag(5) Key from,
-            @Tag(6) Optional<Lineage> since) {}
+            @Tag(6) Optional<Lineage> since,
+            @Tag(64) Optional<Lineage> reach) {}
 
     public record MaybeSaved(@Tag(1) Optional<Saved> saved) {}
 

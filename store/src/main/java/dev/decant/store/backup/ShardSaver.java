@@ -66,7 +66,7 @@ final class ShardSaver {
     CompletableFuture<Saved> save(Transfers transfers, ConcurrencyLimiter room) {
         // Before any look at the shard, or it could lack a write that the other two replicas have acknowledged.
         return transfers.coverQuorum(run, shard, PRIORITY, wanted).thenCompose(covered -> {
-            Optional<LogVector> since = sinceFor(run.shard(shard));
+            Optional<LogVector> since = sinceFor(run.shard(shard), run.vector());
             if (since.filter(it -> it.covers(run.lastLogged(shard))).isPresent()) {
                 return completedFuture(new Saved(List.of(), end(), save.since().orElseThrow(), true));
             }
@@ -83,19 +83,24 @@ final class ShardSaver {
         return Key.first(shard.range().to());
     }
 
-    private Optional<LogVector> sinceFor(ShardRecord record) {
+    /**
+     * Empty if the shard must be saved in full. So it must if it has lost rows that the chain has, with its disks or its retired site: in the
+     * merge of the chain's files, those could hide later writes.
+     */
+    private Optional<LogVector> sinceFor(ShardRecord record, LogVector vector) {
         if (record.state() != ShardState.FILLED) {
             throw new Unavailable("it no longer serves storage " + shard.storage());
         }
         return save.since()
                 .filter(had -> had.covers(record.lineage().within(shard.range())))
+                .filter(had -> record.mark(vector).covers(save.reach().orElse(had).within(shard.range())))
                 .map(had -> had.of(shard.storage(), shard.range()));
     }
 
     private CompletableFuture<Saved> saveFrom(ReplicaSnapshot snapshot) {
         ShardRecord record = snapshot.shard(shard);
         Lineage mark = record.mark(snapshot.vector()).within(shard.range());
-        return sinceFor(record)
+        return sinceFor(record, snapshot.vector())
                 .map(since -> keysBeyond(snapshot, since))
                 .orElseGet(() -> completedFuture(Optional.empty()))
                 .thenCompose(keys -> keys.isPresent()
