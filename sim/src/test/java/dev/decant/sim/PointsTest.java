@@ -1,8 +1,5 @@
 package dev.decant.sim;
 
-import dev.decant.protocol.row.Amendments.Deadline;
-import dev.decant.protocol.rounds.Condition;
-import dev.decant.protocol.rounds.Change;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +16,9 @@ import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.rounds.Change;
+import dev.decant.protocol.rounds.Condition;
+import dev.decant.protocol.row.Amendments.Deadline;
 import dev.decant.protocol.row.Key;
 import dev.decant.sim.nodes.SimulatedBucket;
 import dev.decant.sim.nodes.SimulatedNode;
@@ -402,8 +402,10 @@ class PointsTest {
         cluster.world.runFor(Duration.ofMinutes(1));
         cluster.ask(role -> role.reopen("t"));
         cluster.world.runFor(Duration.ofMinutes(1));
-        Change creation = new Change(Change.Kind.PUT, Condition.ABSENT, "{\"is\":\"new\"}".getBytes(UTF_8), Deadline.NONE);
-        cluster.ask(role -> role.rounds().write(TableRef.named("t"), Key.of("k0"), creation, Optional.empty(), () -> true));
+        Change creation =
+                new Change(Change.Kind.PUT, Condition.ABSENT, "{\"is\":\"new\"}".getBytes(UTF_8), Deadline.NONE);
+        cluster.ask(
+                role -> role.rounds().write(TableRef.named("t"), Key.of("k0"), creation, Optional.empty(), () -> true));
 
         assertThat(cluster.restore("t", cluster.point())).contains("new");
     }

@@ -1,10 +1,10 @@
 package dev.decant.operations.backup;
 
-import java.util.Optional;
 import dev.decant.store.backup.SavedFile;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.Tag;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One state of a chain. The table is the merge of the rows in all its files, in any order.
@@ -24,7 +24,10 @@ record ChainManifest(
      * @param mark the files have all that it stands for
      * @param reach they have nothing beyond it. Absent if that is the mark, as it is unless they are from several snapshots
      */
-    record Part(@Tag(1) Lineage mark, @Tag(2) List<SavedFile> files, @Tag(64) Optional<Lineage> reach) {
+    record Part(
+            @Tag(1) Lineage mark,
+            @Tag(2) List<SavedFile> files,
+            @Tag(64) Optional<Lineage> reach) {
         static Part of(Lineage mark, List<SavedFile> files, Lineage reach) {
             return new Part(mark, files, Optional.of(reach).filter(it -> !mark.covers(it)));
         }

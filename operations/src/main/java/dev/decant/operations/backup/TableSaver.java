@@ -241,7 +241,8 @@ final class TableSaver {
                         return;
                     }
                     Optional<ChainManifest.Part> base = saved.isIncrement() ? before : begun;
-                    List<SavedFile> files = new ArrayList<>(base.map(ChainManifest.Part::files).orElse(List.of()));
+                    List<SavedFile> files =
+                            new ArrayList<>(base.map(ChainManifest.Part::files).orElse(List.of()));
                     saved.files().stream().filter(it -> !files.contains(it)).forEach(it -> {
                         files.add(it);
                         into.added.add(it);
@@ -253,7 +254,8 @@ final class TableSaver {
                                     begun.map(it -> it.mark().lower(saved.mark()))
                                             .orElse(saved.mark()),
                                     files,
-                                    base.map(it -> it.furthest().raise(saved.mark())).orElse(saved.mark())));
+                                    base.map(it -> it.furthest().raise(saved.mark()))
+                                            .orElse(saved.mark())));
                     into.cuts.put(index, saved.end());
                     if (!saved.files().isEmpty()) {
                         advancedAt = bench.ports().loop().nanos();

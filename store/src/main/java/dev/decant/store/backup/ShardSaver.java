@@ -93,7 +93,8 @@ final class ShardSaver {
         }
         return save.since()
                 .filter(had -> had.covers(record.lineage().within(shard.range())))
-                .filter(had -> record.mark(vector).covers(save.reach().orElse(had).within(shard.range())))
+                .filter(had ->
+                        record.mark(vector).covers(save.reach().orElse(had).within(shard.range())))
                 .map(had -> had.of(shard.storage(), shard.range()));
     }
 
