@@ -1199,6 +1199,37 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Check"}}}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [Backups]
+      operationId: cancelCheck
+      summary: End a check
+      x-role: operator
+      responses:
+        "200":
+          description: "The check, which has failed unless it had ended before."
+          content: {application/json: {schema: {$ref: "#/components/schemas/Check"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables/{table}/point:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      tags: [Backups]
+      operationId: findPoint
+      summary: Find the point that a restore or a revert would take
+      description: "The table is that of the backup, and need not be there. Give either `point` or `at`."
+      x-role: operator
+      parameters:
+        - {name: bucket, in: query, required: true, description: As the topology names it., schema: {type: string}}
+        - {name: backup, in: query, required: true, description: "The backup's name.", schema: {type: string}}
+        - {name: point, in: query, description: "The point's id.", schema: {type: string}}
+        - {name: at, in: query, description: "The last point that has the table, and had ended by then.", schema: {type: string, format: date-time}}
+      responses:
+        "200":
+          description: The point.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/tables/{table}/reverts:
     parameters: [{$ref: "#/components/parameters/table"}]
@@ -1206,7 +1237,7 @@ paths:
       tags: [Backups]
       operationId: startRevert
       summary: Revert a live table to a point
-      description: "The table gets the point's documents, as new writes where they differ, and loses the keys that the point lacks. The whole point is checked first."
+      description: "The table gets the point's documents, as new writes where they differ, and loses the keys that the point lacks. The whole point is checked first. It waits for every site, and meanwhile the others answer `503` to the table's patches and conditions."
       x-role: operator
       parameters:
         - $ref: "#/components/parameters/tableId"
@@ -1220,7 +1251,7 @@ paths:
               $ref: "#/components/schemas/Source"
       responses:
         "202":
-          description: "The revert has begun, and leaves alone every key that this site changes from now on."
+          description: "The revert has begun, and leaves alone every key that a write changes which begins from now on, in any site."
           content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
@@ -1235,6 +1266,21 @@ paths:
       responses:
         "200":
           description: "The revert, for 30 days."
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revert"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [Backups]
+      operationId: cancelRevert
+      summary: Stop a revert
+      description: What it has written stays.
+      x-role: operator
+      responses:
+        "200":
+          description: "The revert, which has failed unless it had ended before."
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revert"}}}
+        "202":
+          description: "It stops once its mover has heard, and fails once what it has written has reached every site."
           content: {application/json: {schema: {$ref: "#/components/schemas/Revert"}}}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
@@ -1814,6 +1860,7 @@ components:
         bytes: {type: [integer, "null"], description: "With `sizes=true`: an estimate of one copy's size, or null if its nodes did not answer."}
         restoring: {type: boolean, description: "Whether it is being restored from a bucket, and is not whole in this site yet. Its documents get `503` until then."}
         restoreWaitingFor: {type: [string, "null"], description: "Only of one table that is described: what keeps its restore from going on, in words for a person."}
+        restoredFrom: {oneOf: [{$ref: "#/components/schemas/Saved"}, {type: "null"}], description: "The point that fills it, or has. Of two restores that race for a name, only one gets its own."}
         restoreFailed: {type: [string, "null"], description: "Why it cannot become whole."}
         neverServed: {type: boolean, description: "Whether this site is sure to have acknowledged no write to it. A table that has no primary may have some, if the site has lost its catalog's disks."}
     Backup:
@@ -1838,6 +1885,16 @@ components:
         table: {type: string}
         point: {type: string}
         at: {type: string, format: date-time, description: "The last point that has the table, and had ended by then."}
+    Saved:
+      type: object
+      required: [bucket, backup, table, point, ended]
+      description: One table of one point, as the cluster has found it.
+      properties:
+        bucket: {type: string}
+        backup: {type: string}
+        table: {type: string}
+        point: {type: string}
+        ended: {type: string, format: date-time}
     Point:
       type: object
       required: [id, state, began, ended, tables, bytesWritten]
@@ -1875,7 +1932,7 @@ components:
         cause: {type: [string, "null"], description: "Why it has failed. A damaged or missing object is named."}
         point: {type: string}
         dryRun: {type: boolean}
-        keys: {type: [object, "null"], description: "Once it is done. A mover that takes over counts anew.", properties: {put: {type: integer}, deleted: {type: integer}, leftAlone: {type: integer}}}
+        keys: {type: [object, "null"], description: "Once it is done.", properties: {put: {type: integer}, deleted: {type: integer}, leftAlone: {type: integer}}}
     Move:
       type: object
       required: [id, table, from, to, state, paused, waitingFor, progress]

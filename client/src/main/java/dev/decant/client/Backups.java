@@ -102,6 +102,13 @@ public final class Backups {
         }
     }
 
+    /** One table of one point, as the cluster has found it. */
+    public record Saved(String bucket, String backup, String table, String point, String ended) {
+        public Source source() {
+            return Source.ofPoint(bucket, backup, table, point);
+        }
+    }
+
     private record Schedule(
             String bucket,
             @Nullable String tablePrefix,
@@ -227,8 +234,25 @@ public final class Backups {
         return transport.call(Request.get("backups", name, "checks", id), Check.class);
     }
 
+    /** Ends the check, unless it has ended. */
+    public Call<Check> cancelCheck(String name, String id) {
+        return transport.call(Request.delete("backups", name, "checks", id), Check.class);
+    }
+
+    /** The point that a restore or a revert would take. */
+    public Call<Saved> find(Source source) {
+        return transport.call(
+                Request.get("tables", source.table(), "point")
+                        .query("bucket", source.bucket())
+                        .query("backup", source.backup())
+                        .query("point", source.point())
+                        .query("at", source.at()),
+                Saved.class);
+    }
+
     /**
      * Creates a table with a point's documents and versions. It is usable on a server once it no longer shows {@link Table#restoring} there.
+     * If {@link Table#restoredFrom} has changed by then, another restore has won the name.
      *
      * @param home see {@link Table#home}. Null for the first of the placement's sites
      */
@@ -241,8 +265,8 @@ public final class Backups {
     }
 
     /**
-     * Gives this table a point's documents, and gives the revert's id. It leaves alone the keys that the answering server's site changes
-     * after the answer.
+     * Gives this table a point's documents, and gives the revert's id. It leaves alone the keys that any site changes after the answer.
+     * Until it ends, the other sites refuse the table's patches and conditions.
      *
      * @param dryRun true only to count what would change
      */
@@ -260,5 +284,10 @@ public final class Backups {
 
     public Call<Revert> revert(String table, String id) {
         return transport.call(Request.get("tables", table, "reverts", id), Revert.class);
+    }
+
+    /** Stops the revert, unless it has ended. What it has written stays, and it runs on until that has reached every site. */
+    public Call<Revert> cancelRevert(String table, String id) {
+        return transport.call(Request.delete("tables", table, "reverts", id), Revert.class);
     }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param home the one site that takes its conditional writes, or {@link #ANY_HOME}
  * @param restoring whether it is being restored from a bucket, and is not whole in that server's site yet
  * @param restoreFailed null, or why it cannot become whole
+ * @param restoredFrom null, or the point that fills it or has filled it. Of two restores that race for a name, only one gets its own
  * @param pinned whether policies and proposed plans leave it alone
  * @param requestsPerSecond null unless it comes from {@link Tables#find}, like {@code idleMillis}
  */
@@ -32,6 +33,7 @@ public record Table(
         boolean restoring,
         @Nullable String restoreFailed,
         @Nullable String restoreWaitingFor,
+        Backups.@Nullable Saved restoredFrom,
         boolean pinned,
         @Nullable Double requestsPerSecond,
         @Nullable Long idleMillis) {

@@ -104,7 +104,16 @@ class BackupsTest {
     private TableStatus status(SimulatedProcess<ServerRole> server, String table) {
         return world.await(server.ask(role -> role.tables().describe(table))
                 .exceptionally(unknown -> new TableStatus(
-                        TABLE, Optional.empty(), List.of(), Optional.empty(), true, "", "", true, Optional.empty())));
+                        TABLE,
+                        Optional.empty(),
+                        List.of(),
+                        Optional.empty(),
+                        true,
+                        "",
+                        "",
+                        true,
+                        Optional.empty(),
+                        Optional.empty())));
     }
 
     private void put(String key, String document) {

@@ -174,6 +174,7 @@ abstract class BucketBackupVerbs {
             @Mixin CommandSession session) {
         Backups backups = session.client().backups();
         String id = backups.startCheck(name, bucket, point, prefix).execute();
+        session.terminal().note("Checking. To stop: decant backup cancel-check " + name + " " + id);
         Backups.Check check = watch.until(
                 session,
                 backups.check(name, id),
@@ -184,6 +185,19 @@ abstract class BucketBackupVerbs {
                 check,
                 it -> "Point %s is whole: %s, %s."
                         .formatted(it.point(), Units.count(it.tables(), "table"), Units.bytes(it.bytesRead())));
+    }
+
+    @Command(name = "cancel-check", description = "End a check that has not ended.")
+    void cancelCheck(
+            @Parameters(index = "0", paramLabel = "BACKUP", description = NAME) String name,
+            @Parameters(index = "1", paramLabel = "ID", description = "The check, as 'backup check' has shown it.")
+                    String id,
+            @Mixin ChangeSession change) {
+        Backups backups = change.client().backups();
+        change.rehearse(() -> backups.check(name, id).execute());
+        if (change.proceedsTo("end the check " + id + " of backup " + name)) {
+            change.show(backups.cancelCheck(name, id).execute(), it -> "The check " + id + " has ended.");
+        }
     }
 
     static void requireDone(String what, State state, @Nullable String cause) {

@@ -2,10 +2,12 @@ package dev.decant.cli.verb;
 
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.client.Backups;
+import dev.decant.client.DecantException.Refused;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -57,6 +59,28 @@ final class SourceOptions {
                             : "several backups have " + table + ": give --backup");
         }
         return new Backups.Source(fitting.get(0).bucket(), fitting.get(0).name(), table, point, time);
+    }
+
+    /** A server of release 0.7.0 cannot tell beforehand, and finds the point when it is asked to use it. */
+    static Optional<Backups.Saved> find(Backups.Source source, CommandSession session) {
+        try {
+            return Optional.of(session.client().backups().find(source).execute());
+        } catch (Refused refused) {
+            if (!refused.code().equals("unknown-path")) {
+                throw refused;
+            }
+            return Optional.empty();
+        }
+    }
+
+    static String describe(Backups.Source source, Optional<Backups.Saved> found) {
+        return found.map(SourceOptions::describe)
+                .orElse("table %s in backup %s".formatted(source.table(), source.backup()));
+    }
+
+    static String describe(Backups.Saved it) {
+        return "table %s in point %s of backup %s, which ended at %s"
+                .formatted(it.table(), it.point(), it.backup(), it.ended());
     }
 
     /** The latest point must not depend on this machine's clock. */

@@ -5,6 +5,8 @@ import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Backups;
 import dev.decant.client.Shape;
 import dev.decant.client.Table;
+import dev.decant.server.api.RequestRules;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,12 +47,17 @@ final class TableRestoreVerb implements Runnable {
     public void run() {
         Backups.Source source = from.of(name, change);
         Shape shape = new Shape(placement, shards);
-        if (!change.proceedsTo("create %s on %s, from table %s in backup %s"
-                .formatted(name, shape, source.table(), source.backup()))) {
+        Optional<Backups.Saved> found = SourceOptions.find(source, change);
+        String point = SourceOptions.describe(source, found);
+        change.rehearse(() -> rehearse(shape, found));
+        if (!change.proceedsTo("create %s on %s, from %s".formatted(name, shape, point))) {
             return;
         }
-        Table ordered =
-                change.client().backups().restore(name, shape, home, source).execute();
+        change.terminal().note("Restoring " + point + ".");
+        Table ordered = change.client()
+                .backups()
+                .restore(name, shape, home, found.map(Backups.Saved::source).orElse(source))
+                .execute();
         Table table = watch.until(
                 change,
                 TableVerbs.following(change, ordered),
@@ -61,6 +68,26 @@ final class TableRestoreVerb implements Runnable {
         if (table.restoreFailed() != null) {
             throw ExitCode.FAILED.because("the restore of " + name + " failed: " + table.restoreFailed());
         }
+        Backups.Saved has = table.restoredFrom();
+        if (has != null && !found.orElse(has).source().equals(has.source())) {
+            throw ExitCode.FAILED.because(
+                    "another restore created %s at the same time, from %s: restore under another name"
+                            .formatted(name, SourceOptions.describe(has)));
+        }
+        if (table.move() == null) {
+            TableVerbs.requireShape(table, shape);
+        }
         change.show(table, it -> name + " is restored on " + shape);
+    }
+
+    private void rehearse(Shape shape, Optional<Backups.Saved> found) {
+        RequestRules.table(shards, null);
+        TableVerbs.requirePossibleHome(change, home);
+        TableVerbs.rehearseCreation(change, name, shape);
+        TableVerbs.find(change, name)
+                .execute()
+                .ifPresent(it -> ChangeSession.refuseIf(
+                        it.restoredFrom() == null || !found.equals(Optional.of(it.restoredFrom())),
+                        "table " + name + " is there already"));
     }
 }

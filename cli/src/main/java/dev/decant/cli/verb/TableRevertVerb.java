@@ -4,13 +4,14 @@ import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Backups;
 import dev.decant.client.Table;
 import java.util.Objects;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "revert",
-        description = "Give a live table a point's documents, but for the keys that this site changes from now on.")
+        description = "Give a live table a point's documents, but for the keys that clients change from now on.")
 final class TableRevertVerb implements Runnable {
     @Parameters(paramLabel = "TABLE", description = "The table's name.")
     private String name;
@@ -29,17 +30,17 @@ final class TableRevertVerb implements Runnable {
         Backups backups = change.client().backups();
         Backups.Source source = from.of(name, change);
         Table table = change.client().tables().get(name).execute();
-        if (!change.isDryRun()
-                && !change.proceedsTo(
-                        "undo all that was written to " + name + " since that point of backup " + source.backup())) {
+        Optional<Backups.Saved> found = SourceOptions.find(source, change);
+        String point = SourceOptions.describe(source, found);
+        if (!change.isDryRun() && !change.proceedsTo("undo all that was written to " + name + ", back to " + point)) {
             return;
         }
-        String id = backups.startRevert(table, source, change.isDryRun()).execute();
-        Backups.Revert revert = watch.until(
-                change,
-                backups.revert(name, id),
-                it -> it.state() != Backups.State.RUNNING,
-                it -> new Reading(it.state().toString(), null, it.waitingFor()));
+        String id = backups.startRevert(table, found.map(Backups.Saved::source).orElse(source), change.isDryRun())
+                .execute();
+        change.terminal()
+                .note("%s %s. To stop: decant table cancel-revert %s %s"
+                        .formatted(change.isDryRun() ? "Comparing with" : "Reverting to", point, name, id));
+        Backups.Revert revert = awaitEnd(change, watch, name, id);
         BucketBackupVerbs.requireDone("revert " + id, revert.state(), revert.cause());
         Backups.Keys keys = Objects.requireNonNull(revert.keys());
         change.show(
@@ -52,5 +53,13 @@ final class TableRevertVerb implements Runnable {
                                 keys.put(),
                                 keys.deleted(),
                                 keys.leftAlone()));
+    }
+
+    static Backups.Revert awaitEnd(CommandSession session, ProgressWatcher watch, String table, String id) {
+        return watch.until(
+                session,
+                session.client().backups().revert(table, id),
+                it -> it.state() != Backups.State.RUNNING,
+                it -> new Reading(it.state().toString(), null, it.waitingFor()));
     }
 }

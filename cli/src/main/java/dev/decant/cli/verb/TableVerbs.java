@@ -4,6 +4,7 @@ import dev.decant.cli.terminal.Columns;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.ProgressWatcher.Reading;
+import dev.decant.client.Backups;
 import dev.decant.client.Call;
 import dev.decant.client.DecantException.Refused;
 import dev.decant.client.Move;
@@ -127,6 +128,25 @@ public final class TableVerbs {
         change.show(homed, it -> "The home of " + name + " is " + site + ".");
     }
 
+    @Command(
+            name = "cancel-revert",
+            description = "Stop a revert, and wait until it has ended. What it has written stays.")
+    void cancelRevert(
+            @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.") String name,
+            @Parameters(index = "1", paramLabel = "ID", description = "The revert, as 'table revert' has shown it.")
+                    String id,
+            @Mixin ProgressWatcher watch,
+            @Mixin ChangeSession change) {
+        Backups backups = change.client().backups();
+        change.rehearse(() -> backups.revert(name, id).execute());
+        if (change.proceedsTo("stop the revert " + id + " of " + name)) {
+            backups.cancelRevert(name, id).execute();
+            Backups.Revert revert = TableRevertVerb.awaitEnd(change, watch, name, id);
+            ChangeSession.refuseIf(revert.state() == Backups.State.DONE, "the revert " + id + " is done already");
+            change.show(revert, it -> "The revert " + id + " has ended: " + it.cause() + ".");
+        }
+    }
+
     @Command(description = "Keep policies and proposed plans from moving a table. You still can.")
     void pin(
             @Parameters(paramLabel = "TABLE", description = "The table's name.") String name,
@@ -217,7 +237,7 @@ public final class TableVerbs {
         });
     }
 
-    private static String rehearseCreation(CommandSession session, String name, Shape shape) {
+    static String rehearseCreation(CommandSession session, String name, Shape shape) {
         if (session.client().placements().list().execute().stream()
                 .noneMatch(p -> p.name().equals(shape.placement()) && p.state().equals("ready"))) {
             throw ExitCode.REFUSED.because("there is no placement " + shape.placement());
@@ -350,6 +370,9 @@ public final class TableVerbs {
                     table.restoreFailed() == null
                             ? "waiting for " + Objects.requireNonNullElse(table.restoreWaitingFor(), "its rows")
                             : "failed: " + table.restoreFailed());
+        }
+        if (table.restoredFrom() != null) {
+            columns.row("source", SourceOptions.describe(table.restoredFrom()));
         }
         if (table.keySeparator() != null) {
             columns.row("key separator", table.keySeparator());

@@ -49,10 +49,19 @@ public final class HomeGate implements TableViews {
         return views.marked(turn);
     }
 
+    /** No handshake tells the servers that another site's revert has ended. */
+    @Override
+    public CompletableFuture<Held> holdToPatch(TableRef table) {
+        return hold(table)
+                .thenCompose(held -> held.view().bars().amendments()
+                        ? looks.join(table.name(), table.name()).thenCompose(looked -> hold(table))
+                        : CompletableFuture.completedFuture(held));
+    }
+
     /** No handshake tells the servers that a home has opened. So one that would answer "not yet" first reads the facts again. */
     @Override
     public CompletableFuture<Held> holdToDecide(TableRef table, boolean isReserved) {
-        return hold(table)
+        return holdToPatch(table)
                 .thenCompose(held -> objectionTo(held.view())
                         .thenCompose(objection -> objection.orElse(null) instanceof Unavailable
                                 ? looks.join(table.name(), table.name())

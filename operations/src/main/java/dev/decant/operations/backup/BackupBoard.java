@@ -13,11 +13,13 @@ import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.RecordCodec;
 import dev.decant.store.format.Tagged;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -29,6 +31,7 @@ final class BackupBoard {
     /** Under a backup's name, when its last whole point began. With {@link #TRIED} after it, when its last point of any kind did. */
     private static final MetadataPartition TIMES = MetadataPartition.everywhere("backup-times");
 
+    private static final int JOBS_OF_ONE = 8;
     private static final String TRIED = " tried";
     private static final Duration OUTCOMES_LAST = Duration.ofDays(30);
 
@@ -108,8 +111,31 @@ final class BackupBoard {
                         new Times(rows.stream().collect(Collectors.toMap(MetadataRow::key, MetadataRow::stamp))));
     }
 
-    CompletableFuture<List<BackupJob>> jobs(MetadataReads.Source source) {
-        return all(source, JOBS, BackupJob.class);
+    /** There may be one for each table, so only a page of them is held at a time. */
+    CompletableFuture<Void> forEachJob(MetadataReads.Source source, Consumer<BackupJob> visitor) {
+        return forEachJob(source, "", pageLines, visitor);
+    }
+
+    CompletableFuture<List<BackupJob>> jobsOf(BackupJob.Kind kind, String subject) {
+        List<BackupJob> jobs = new ArrayList<>();
+        return forEachJob(ports.metadata()::read, BackupJob.keyOf(kind, subject, ""), JOBS_OF_ONE, jobs::add)
+                .thenApply(walked -> jobs);
+    }
+
+    private CompletableFuture<Void> forEachJob(
+            MetadataReads.Source source, String prefix, int lines, Consumer<BackupJob> visitor) {
+        return MetadataReads.walk((from, limit) -> source.read(JOBS, from, limit), prefix, lines, page -> {
+            List<MetadataRow> within =
+                    page.stream().filter(it -> it.key().startsWith(prefix)).toList();
+            within.forEach(it -> visitor.accept(valueOf(it, BackupJob.class)));
+            return CompletableFuture.completedFuture(within.size() == page.size());
+        });
+    }
+
+    /** The job with that one's key, which every site then has. */
+    CompletableFuture<Optional<BackupJob>> settle(BackupJob job) {
+        return MetadataReads.line((from, limit) -> ports.metadata().settle(JOBS, from, limit), job.key())
+                .thenApply(row -> row.map(it -> valueOf(it, BackupJob.class)));
     }
 
     CompletableFuture<Optional<BackupJob>> job(String key) {
@@ -218,19 +244,22 @@ final class BackupBoard {
         return MetadataPartition.ofSite("restored-files").keptFor(OUTCOMES_LAST);
     }
 
-    private static String keyOf(TableRef table, BackupSource source) {
+    private static String keyOf(TableRef table, BackupSource source, int retirements) {
         return table.id() + " " + table.name() + " "
-                + Long.toHexString(Key.digest(source.toText().getBytes(UTF_8)));
+                + Long.toHexString(Key.digest(source.toText().getBytes(UTF_8)))
+                + (retirements == 0 ? "" : " " + retirements);
     }
 
-    /** How many of the source's first files this site has written to the table. */
-    CompletableFuture<Long> restoredFiles(TableRef table, BackupSource source) {
-        return MetadataReads.line(ports, restoredFiles(), keyOf(table, source))
+    /** How many of the source's first files this site has written to the table, after so many {@linkplain BackupBench#retirements retirements}. */
+    CompletableFuture<Long> restoredFiles(TableRef table, BackupSource source, int retirements) {
+        return MetadataReads.line(ports, restoredFiles(), keyOf(table, source, retirements))
                 .thenApply(row -> row.map(MetadataRow::stamp).orElse(0L));
     }
 
-    CompletableFuture<Void> noteRestoredFiles(TableRef table, BackupSource source, long count) {
+    CompletableFuture<Void> noteRestoredFiles(TableRef table, BackupSource source, int retirements, long count) {
         return ports.metadata()
-                .write(restoredFiles(), List.of(new MetadataRow(keyOf(table, source), count, new byte[0])));
+                .write(
+                        restoredFiles(),
+                        List.of(new MetadataRow(keyOf(table, source, retirements), count, new byte[0])));
     }
 }

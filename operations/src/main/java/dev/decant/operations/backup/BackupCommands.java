@@ -9,7 +9,10 @@ import dev.decant.operations.tables.TableCommands;
 import dev.decant.operations.tables.TableRequest;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.catalog.TableReverts;
+import dev.decant.protocol.catalog.TableView;
 import dev.decant.protocol.documents.TableViews;
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Ports;
@@ -35,12 +38,19 @@ public final class BackupCommands {
     public static final Duration LONGEST = Duration.ofDays(36_500);
 
     private static final int MOST_OPEN_OF_ONE = 32;
-    private static final int MOST_OPEN = 100_000;
 
     /** While two of three clocks are within 25 ms of the truth, no earlier write has a timestamp this far ahead. */
     private static final long REVERT_LEAD_MICROS = 100_000;
 
+    /** By then the clocks of the other sites, which have not heard of the mark, are past it too. */
+    private static final Duration REVERT_ANSWERS_AFTER = Duration.ofMillis(200);
+
     private static final Duration REVERT_POLL = Duration.ofMillis(50);
+    private static final Duration CANCEL_WAITS = Duration.ofSeconds(5);
+    private static final String CANCELLED = "an operator cancelled it";
+
+    /** A point may be shown a little after its end, so a time this close to a call may have meant "the latest" too. */
+    private static final Duration NEARLY_NOW = Duration.ofMinutes(1);
 
     /** @param age since its last whole point began */
     public record Shown(
@@ -147,14 +157,12 @@ public final class BackupCommands {
     }
 
     private CompletableFuture<String> open(BackupJob job) {
-        return board.jobs(ports.metadata()::read)
+        return board.jobsOf(job.kind(), job.subject())
                 .thenCompose(open -> {
                     List<BackupJob> alike = open.stream()
-                            .filter(it -> it.kind() == job.kind()
-                                    && it.subject().equals(job.subject())
-                                    && !it.id().equals(job.id()))
+                            .filter(it -> !it.id().equals(job.id()))
                             .toList();
-                    if (alike.size() >= MOST_OPEN_OF_ONE || open.size() >= MOST_OPEN) {
+                    if (alike.size() >= MOST_OPEN_OF_ONE) {
                         throw new RequestRefused(
                                 RequestRefused.Kind.CONFLICT,
                                 "too-many-open",
@@ -196,11 +204,11 @@ public final class BackupCommands {
     /** The oldest first, from an earlier page's {@code next} or from "". */
     public CompletableFuture<ResultPage<JobOutcome>> points(String name, String from, int limit) {
         return schedule(name, true)
-                .thenCompose(known -> board.jobs(ports.metadata()::read))
+                .thenCompose(known -> board.jobsOf(BackupJob.Kind.POINT, name))
                 .thenCompose(open -> board.points(name, from, limit + 1).thenApply(said -> {
                     Map<String, JobOutcome> byId = new TreeMap<>();
                     open.stream()
-                            .filter(it -> it.isPointOf(name) && it.id().compareTo(from) >= 0)
+                            .filter(it -> it.id().compareTo(from) >= 0)
                             .forEach(it -> byId.put(it.id(), JobOutcome.running(it, "")));
                     said.forEach(it -> byId.put(it.job().id(), it));
                     return new ResultPage<>(
@@ -232,53 +240,76 @@ public final class BackupCommands {
                         0,
                         Optional.of(found.source()),
                         false,
-                        "")));
+                        "",
+                        0)));
     }
 
     /** Creates the table, which a mover of this site then fills. A key separator in the request must be the point's. */
     public CompletableFuture<TableCommands.Created> restore(
             TableRef table, TableRequest request, PointChoice choice, Optional<String> idempotencyKey, String by) {
-        return find(choice, "restoring from a bucket").thenCompose(found -> {
-            PointManifest.Entry saved = found.table().orElseThrow();
-            if (!request.separator().isEmpty()) {
-                requireSeparator(saved, request.separator());
-            }
-            TableRequest whole = new TableRequest(
-                    request.placement(),
-                    request.shards(),
-                    saved.separator(),
-                    saved.greatestMicros(),
-                    request.home(),
-                    found.source().toText());
-            // The job goes first, or no mover would ever fill a table whose server died in between.
-            return tables.create(
-                    table,
-                    whole,
-                    idempotencyKey,
-                    by,
-                    incarnation -> board.open(new BackupJob(
-                            BackupJob.Kind.RESTORE,
-                            table.name(),
-                            BackupJob.newId(store.micros(), ports.loop()),
-                            settings.site(),
-                            store.micros(),
-                            choice.bucket(),
-                            "",
-                            incarnation,
-                            Optional.of(found.source()),
-                            false,
-                            "")));
-        });
+        return tables.creationBy(table.name(), idempotencyKey)
+                .thenCompose(earlier -> earlier.filter(it -> isRepeatOf(it, choice))
+                        .map(it -> completedFuture(restoring(
+                                request, it.target().orElseThrow().separator(), it.versionFloor(), it.restore())))
+                        .orElseGet(() -> find(choice, "restoring from a bucket").thenApply(found -> {
+                            PointManifest.Entry saved = found.table().orElseThrow();
+                            return restoring(
+                                    request,
+                                    saved.separator(),
+                                    saved.greatestMicros(),
+                                    found.source().toText());
+                        })))
+                // The job goes first, or no mover would ever fill a table whose server died in between.
+                .thenCompose(whole -> tables.create(
+                        table,
+                        whole,
+                        idempotencyKey,
+                        by,
+                        incarnation -> board.open(new BackupJob(
+                                BackupJob.Kind.RESTORE,
+                                table.name(),
+                                BackupJob.newId(store.micros(), ports.loop()),
+                                settings.site(),
+                                store.micros(),
+                                choice.bucket(),
+                                "",
+                                incarnation,
+                                Optional.of(BackupSource.parse(whole.restore())),
+                                false,
+                                "",
+                                0))));
+    }
+
+    /** A time that had not passed at the first try meant the latest point of then, which is not the latest of now. */
+    private static boolean isRepeatOf(Order creation, PointChoice choice) {
+        Instant asked = Instant.ofEpochMilli(creation.origin().micros() / 1000);
+        return BackupSource.of(creation.restore())
+                .filter(it -> it.bucket().equals(choice.bucket())
+                        && it.backup().equals(choice.backup())
+                        && it.table().equals(choice.table())
+                        && choice.point().stream().allMatch(it.pointId()::equals)
+                        && choice.at().stream()
+                                .noneMatch(at -> at.isBefore(it.ended()) || at.isBefore(asked.minus(NEARLY_NOW))))
+                .isPresent();
+    }
+
+    private static TableRequest restoring(TableRequest request, String separator, long versionFloor, String source) {
+        if (!request.separator().isEmpty()) {
+            requireSeparator(separator, request.separator());
+        }
+        return new TableRequest(request.placement(), request.shards(), separator, versionFloor, request.home(), source);
+    }
+
+    /** The point that a restore or a revert would take. */
+    public CompletableFuture<BackupSource> lookUp(PointChoice choice) {
+        return find(choice, "looking for a point").thenApply(PointFinder.Found::source);
     }
 
     /** What a table that is being restored waits for, if its mover has said so. */
     public CompletableFuture<Optional<String>> restoreWaitingFor(TableRef table) {
-        return board.jobs(ports.metadata()::read)
+        return board.jobsOf(BackupJob.Kind.RESTORE, table.name())
                 .thenCompose(jobs -> Async.map(
-                        jobs.stream()
-                                .filter(it -> it.kind() == BackupJob.Kind.RESTORE
-                                        && it.table().equals(table))
-                                .toList(),
+                        jobs.stream().filter(it -> it.table().equals(table)).toList(),
                         job -> board.outcome(job.kind(), job.subject(), job.id())))
                 .thenApply(said -> said.stream()
                         .flatMap(Optional::stream)
@@ -287,19 +318,16 @@ public final class BackupCommands {
                         .findFirst());
     }
 
-    private static void requireSeparator(PointManifest.Entry saved, String separator) {
-        if (!saved.separator().equals(separator)) {
+    private static void requireSeparator(String saved, String separator) {
+        if (!saved.equals(separator)) {
             throw new RequestRefused(
                     RequestRefused.Kind.CONFLICT,
                     "other-separator",
-                    "the point's table has "
-                            + (saved.separator().isEmpty()
-                                    ? "no key separator"
-                                    : "the key separator " + saved.separator()));
+                    "the point's table has " + (saved.isEmpty() ? "no key separator" : "the key separator " + saved));
         }
     }
 
-    /** Gives its id once every write that this site acknowledges from then on will be left alone. */
+    /** Gives its id once every write that begins from then on, in any site, will be left alone. */
     public CompletableFuture<String> beginRevert(
             TableRef table, PointChoice choice, boolean isDryRun, Optional<String> idempotencyKey) {
         // A repeat must be known by what it asks for, since "at" may find a later point by then.
@@ -319,10 +347,7 @@ public final class BackupCommands {
                     if (earlier.filter(it -> !it.job().request().equals(request)
                                     || !table.allows(it.job().incarnation()))
                             .isPresent()) {
-                        throw new RequestRefused(
-                                RequestRefused.Kind.CONFLICT,
-                                "idempotency-key-reused",
-                                "this idempotency key came with another request before; use a new key");
+                        throw keyReused();
                     }
                     return earlier.isPresent() ? completedFuture(id) : openRevert(table, choice, isDryRun, id, request);
                 })
@@ -333,27 +358,41 @@ public final class BackupCommands {
     private CompletableFuture<String> openRevert(
             TableRef table, PointChoice choice, boolean isDryRun, String id, String request) {
         return find(choice, "reverting a table")
-                .thenCompose(found -> TableViews.byReading(catalog::load, settings.site())
-                        .hold(table)
-                        .thenCompose(held -> {
-                            requireSeparator(
-                                    found.table().orElseThrow(), held.view().separator());
-                            long mark = Math.max(
-                                    store.micros() + REVERT_LEAD_MICROS,
-                                    held.view().floor() + 1);
-                            return open(new BackupJob(
-                                    BackupJob.Kind.REVERT,
-                                    table.name(),
-                                    id,
-                                    settings.site(),
-                                    mark,
-                                    choice.bucket(),
-                                    "",
-                                    held.view().incarnation(),
-                                    Optional.of(found.source()),
-                                    isDryRun,
-                                    request));
-                        }));
+                .thenCompose(found -> (isDryRun
+                                ? Async.done()
+                                : ports.level().require(FormatLevel.V7, "reverting a table"))
+                        .thenCompose(reached -> catalog.load(table.name()))
+                        .thenCompose(facts -> TableViews.byReading(name -> completedFuture(facts), settings.site())
+                                .hold(table)
+                                .thenCompose(held -> {
+                                    TableView view = held.view();
+                                    requireSeparator(found.table().orElseThrow().separator(), view.separator());
+                                    TableReverts earlier = facts.revertsOf(view.incarnation());
+                                    // Its outcome may have been forgotten since.
+                                    if (earlier.endOf(id).isPresent()) {
+                                        throw keyReused();
+                                    }
+                                    return open(new BackupJob(
+                                            BackupJob.Kind.REVERT,
+                                            table.name(),
+                                            id,
+                                            settings.site(),
+                                            Math.max(store.micros() + REVERT_LEAD_MICROS, view.floor() + 1),
+                                            choice.bucket(),
+                                            "",
+                                            view.incarnation(),
+                                            Optional.of(found.source()),
+                                            isDryRun,
+                                            request,
+                                            earlier.finishedWriters()));
+                                })));
+    }
+
+    private static RequestRefused keyReused() {
+        return new RequestRefused(
+                RequestRefused.Kind.CONFLICT,
+                "idempotency-key-reused",
+                "this idempotency key came with another request before; use a new key");
     }
 
     /** A mover says that the revert runs only once this site's servers have taken note of it. That may outwait a dead one's lease. */
@@ -367,7 +406,43 @@ public final class BackupCommands {
             }
             return Async.sleep(ports.loop(), REVERT_POLL)
                     .thenCompose(rested -> board.outcome(BackupJob.Kind.REVERT, table, id))
-                    .thenAccept(it -> isMarked[0] = it.isPresent());
+                    .thenAccept(it -> isMarked[0] =
+                            it.isPresent() && ports.loop().nanos() - began >= REVERT_ANSWERS_AFTER.toNanos());
         });
+    }
+
+    /**
+     * Ends a check or a revert, unless it has ended. What a revert has written stays. It is over only once that has reached every site, so
+     * it may still be running when this gives its state.
+     */
+    public CompletableFuture<JobOutcome> cancel(BackupJob.Kind kind, String subject, String id) {
+        return status(kind, subject, id).thenCompose(now -> {
+            BackupJob job = now.job();
+            if (now.hasEnded()) {
+                return completedFuture(now);
+            }
+            if (kind != BackupJob.Kind.REVERT || job.isDryRun()) {
+                return board.record(JobOutcome.failed(job, CANCELLED, store.micros()), store.micros())
+                        .thenCompose(recorded -> status(kind, subject, id));
+            }
+            return ports.level()
+                    .require(FormatLevel.V7, "cancelling a revert")
+                    .thenCompose(reached -> catalog.load(subject))
+                    .thenCompose(facts -> catalog.record(
+                            subject, List.of(facts.revertsOf(job.incarnation()).stop(id, CANCELLED))))
+                    .thenCompose(recorded -> awaitEnd(now));
+        });
+    }
+
+    private CompletableFuture<JobOutcome> awaitEnd(JobOutcome running) {
+        long began = ports.loop().nanos();
+        BackupJob job = running.job();
+        JobOutcome[] last = {running};
+        return Async.repeatWhile(
+                        () -> !last[0].hasEnded() && ports.loop().nanos() - began < CANCEL_WAITS.toNanos(),
+                        () -> Async.sleep(ports.loop(), REVERT_POLL)
+                                .thenCompose(rested -> status(job.kind(), job.subject(), job.id()))
+                                .thenAccept(it -> last[0] = it))
+                .thenApply(waited -> last[0]);
     }
 }

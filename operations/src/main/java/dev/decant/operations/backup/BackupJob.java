@@ -22,6 +22,7 @@ import java.util.Optional;
  * @param micros when it was asked for. A revert leaves alone whatever is stamped above this
  * @param source of all but a point
  * @param request of a revert, what a repeat of its call must ask for
+ * @param writersBefore of a revert: see {@link dev.decant.protocol.catalog.TableReverts#rivalryOf}
  */
 public record BackupJob(
         @Tag(1) Kind kind,
@@ -34,7 +35,8 @@ public record BackupJob(
         @Tag(8) int incarnation,
         @Tag(9) Optional<BackupSource> source,
         @Tag(10) boolean isDryRun,
-        @Tag(11) String request) {
+        @Tag(11) String request,
+        @Tag(64) int writersBefore) {
     private static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("yyyyMMdd't'HHmmssSSS'z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -68,7 +70,8 @@ public record BackupJob(
                 0,
                 Optional.empty(),
                 false,
-                "");
+                "",
+                0);
     }
 
     /** Ids sort by their time. */

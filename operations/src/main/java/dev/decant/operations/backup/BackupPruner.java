@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -113,15 +114,19 @@ final class BackupPruner {
 
     /** Fails while a point is open, or once the schedule has changed. */
     private CompletableFuture<List<String>> manifestsInUse() {
-        return bench.board().jobs(inAnySite).thenCombine(schedules.inAnySite(schedule.name()), (jobs, now) -> {
-            stopIf(!now.equals(Optional.of(schedule)) || jobs.stream().anyMatch(it -> it.isPointOf(schedule.name())));
-            return jobs.stream()
-                    .flatMap(it -> it.source().stream())
-                    .filter(it -> it.bucket().equals(schedule.bucket())
-                            && it.manifest().startsWith(BackupShelf.pointsOf(schedule.name())))
-                    .map(BackupSource::manifest)
-                    .toList();
-        });
+        Set<String> manifests = new TreeSet<>();
+        return bench.board()
+                .forEachJob(inAnySite, job -> {
+                    stopIf(job.isPointOf(schedule.name()));
+                    job.source()
+                            .filter(it -> it.bucket().equals(schedule.bucket())
+                                    && it.manifest().startsWith(BackupShelf.pointsOf(schedule.name())))
+                            .ifPresent(it -> manifests.add(it.manifest()));
+                })
+                .thenCombine(schedules.inAnySite(schedule.name()), (walked, now) -> {
+                    stopIf(!now.equals(Optional.of(schedule)));
+                    return List.copyOf(manifests);
+                });
     }
 
     private void stopIf(boolean isSo) {

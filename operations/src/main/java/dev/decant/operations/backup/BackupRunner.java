@@ -9,6 +9,7 @@ import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.Replicas;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.TableReverts;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.rounds.SiteCounts;
@@ -20,6 +21,7 @@ import dev.decant.store.port.Buckets;
 import dev.decant.store.port.DamagedObject;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +35,6 @@ import java.util.function.Supplier;
 
 /** A mover's side of backups. It finds its site's schedules and jobs, and does those that are its own among the site's movers. */
 public final class BackupRunner {
-    private static final int RESTORES_AT_ONCE = 256;
     private static final Duration PRUNES_AT_LEAST_EVERY = Duration.ofHours(6);
     private static final Duration PRUNES_AT_MOST_EVERY = Duration.ofSeconds(5);
 
@@ -46,10 +47,9 @@ public final class BackupRunner {
     private final BackupBench bench;
     private final BackupBoard board;
     private final Predicate<String> owns;
-    private final Supplier<BarrierRepair> repairs;
-    private final Function<String, CompletableFuture<Void>> handshake;
     private final PeriodicTask polls;
     private final Set<String> running = new HashSet<>();
+    private final Map<BackupJob.Kind, Integer> runningJobs = new EnumMap<>(BackupJob.Kind.class);
 
     /** By this process's own clock, for the backups that it sees to. */
     private final Map<String, Long> scheduledAt = new HashMap<>();
@@ -59,7 +59,7 @@ public final class BackupRunner {
     private List<BackupSchedule> schedules = List.of();
     private BackupBoard.Times times = new BackupBoard.Times(Map.of());
 
-    /** @param handshake see {@link TableReverter} */
+    /** @param handshake see {@link BackupBench} */
     public BackupRunner(
             Ports ports,
             Settings settings,
@@ -78,10 +78,11 @@ public final class BackupRunner {
                 new Replicas(store),
                 new Catalog(ports, limits),
                 board,
-                new SiteCounts(ports, limits, store.ballots()));
+                new SiteCounts(ports, limits, store.ballots()),
+                new JobRoom(buckets),
+                repairs,
+                handshake);
         this.owns = owns;
-        this.repairs = repairs;
-        this.handshake = handshake;
         this.polls = new PeriodicTask(ports, limits::heartbeat, this::poll);
     }
 
@@ -115,7 +116,7 @@ public final class BackupRunner {
     private static String workOf(BackupJob job) {
         return switch (job.kind()) {
             case POINT -> workOf(job.subject());
-            case CHECK -> "check " + job.subject();
+            case CHECK -> "check " + job.subject() + " " + job.id();
             case RESTORE -> "restore " + job.subject() + " " + job.incarnation();
             case REVERT -> "revert " + job.subject() + " " + job.id();
         };
@@ -127,20 +128,43 @@ public final class BackupRunner {
 
     private CompletableFuture<Void> poll() {
         MetadataReads.Source polled = bench.ports().metadata()::poll;
-        return board.jobs(polled)
-                .thenCompose(jobs -> board.times(polled).thenAcceptBoth(board.schedules(polled), (read, all) -> {
+        return board.forEachJob(polled, this::notice)
+                .thenCompose(begun -> board.times(polled).thenAcceptBoth(board.schedules(polled), (read, all) -> {
                     times = read;
                     schedules = all.stream().filter(it -> isHere(it.site())).toList();
-                    jobs.stream()
-                            .filter(it -> isHere(it.site()))
-                            .forEach(job -> begin(workOf(job), job.kind() == BackupJob.Kind.RESTORE, () -> run(job)));
-                    schedules.forEach(schedule -> begin(workOf(schedule.name()), false, () -> seeTo(schedule)));
+                    schedules.forEach(schedule -> begin(workOf(schedule.name()), () -> seeTo(schedule)));
                 }));
     }
 
-    /** @param mayQueue whether it waits while the mover has much to do. Nothing that a caller or a schedule waits for does */
-    private void begin(String work, boolean mayQueue, Supplier<CompletableFuture<?>> task) {
-        if (isMine(work) && (!mayQueue || running.size() < RESTORES_AT_ONCE) && running.add(work)) {
+    private void notice(BackupJob job) {
+        BackupJob.Kind kind = job.kind();
+        if (isHere(job.site()) && runningJobs.getOrDefault(kind, 0) < atOnce(kind)) {
+            begin(workOf(job), () -> {
+                runningJobs.merge(kind, 1, Integer::sum);
+                return Async.call(() -> run(job))
+                        .whenComplete((done, failure) -> runningJobs.merge(kind, -1, Integer::sum));
+            });
+        }
+        if (kind == BackupJob.Kind.REVERT
+                && !job.isDryRun()
+                && !job.site().equals(bench.settings().site())) {
+            begin("yield to " + workOf(job), new RevertFacts(bench, job)::yieldIfOwed);
+        }
+    }
+
+    /** {@link JobRoom} bounds what they hold of their points. A caller waits for a revert to begin, and a schedule for a point. */
+    private static int atOnce(BackupJob.Kind kind) {
+        return switch (kind) {
+            case POINT -> Integer.MAX_VALUE;
+            case CHECK -> 32;
+            case RESTORE -> 256;
+            case REVERT -> 4096;
+        };
+    }
+
+    private void begin(String work, Supplier<CompletableFuture<?>> task) {
+        if (!running.contains(work) && isMine(work)) {
+            running.add(work);
             Async.whenEnded(Async.call(() -> task.get().thenRun(() -> {})), (done, failure) -> {
                 running.remove(work);
                 if (failure != null) {
@@ -184,12 +208,11 @@ public final class BackupRunner {
 
     private CompletableFuture<Void> schedulePoint(String name) {
         MetadataReads.Source read = bench.ports().metadata()::read;
-        return board.jobs(read)
+        return board.jobsOf(BackupJob.Kind.POINT, name)
                 .thenCompose(jobs -> current(name)
                         .thenCombine(
                                 board.times(read),
-                                (schedule, now) -> schedule.filter(
-                                        it -> isDue(it, now) && jobs.stream().noneMatch(job -> job.isPointOf(name)))))
+                                (schedule, now) -> schedule.filter(it -> isDue(it, now) && jobs.isEmpty())))
                 .thenCompose(due -> {
                     if (due.isEmpty()) {
                         return Async.done();
@@ -211,17 +234,36 @@ public final class BackupRunner {
             BackupJob job = open.get();
             JobRun run = new JobRun(bench, job, () -> isMine(workOf(job)));
             if (job.kind() == BackupJob.Kind.RESTORE) {
-                return new TableRestorer(run, repairs)
-                        .restore()
-                        .thenCompose(isOver -> isOver ? board.close(job) : Async.done());
+                return new TableRestorer(run).restore().thenCompose(isOver -> isOver ? board.close(job) : Async.done());
             }
-            return endOf(job)
-                    .thenCompose(ended -> ended.map(CompletableFuture::completedFuture)
-                            .orElseGet(() -> carryOut(run).thenCompose(outcome -> record(run, outcome))))
-                    .thenCompose(
-                            outcome -> job.kind() == BackupJob.Kind.POINT ? board.noteTimes(outcome) : Async.done())
+            return board.outcome(job.kind(), job.subject(), job.id())
+                    .thenCompose(said -> {
+                        said.filter(it -> it.job().equals(job)).ifPresent(run::goOnFrom);
+                        return said.filter(JobOutcome::hasEnded)
+                                .map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> carryOut(run).thenCompose(outcome -> record(run, outcome)));
+                    })
+                    .thenCompose(this::beforeClosing)
                     .thenCompose(noted -> board.close(job));
         });
+    }
+
+    /** A site that had a revert's claim without its end, and no job either, would refuse patches for good. */
+    private CompletableFuture<?> beforeClosing(JobOutcome ended) {
+        BackupJob job = ended.job();
+        if (job.kind() == BackupJob.Kind.REVERT && !job.isDryRun()) {
+            return bench.catalog().settle(job.subject()).thenCompose(facts -> {
+                TableReverts reverts = facts.revertsOf(job.incarnation());
+                return facts.hasEnded(job.incarnation())
+                                || !reverts.isClaimed(job.id())
+                                || reverts.endOf(job.id()).isPresent()
+                        ? Async.done()
+                        : new RevertFacts(bench, job)
+                                .record(reverts.end(job.id(), ""))
+                                .thenCompose(again -> beforeClosing(ended).thenRun(() -> {}));
+            });
+        }
+        return job.kind() == BackupJob.Kind.POINT ? board.noteTimes(ended) : Async.done();
     }
 
     private CompletableFuture<Optional<JobOutcome>> endOf(BackupJob job) {
@@ -229,10 +271,15 @@ public final class BackupRunner {
     }
 
     private CompletableFuture<JobOutcome> carryOut(JobRun run) {
+        Supplier<CompletableFuture<Boolean>> isCancelled =
+                () -> endOf(run.job()).thenApply(Optional::isPresent);
         return Async.call(() -> switch (run.job().kind()) {
                     case POINT -> new PointWriter(run).write();
-                    case CHECK -> new PointChecker(run).check();
-                    case REVERT, RESTORE -> new TableReverter(run, handshake).revert();
+                    case CHECK -> run.unless(isCancelled, new PointChecker(run)::check);
+                    case REVERT, RESTORE ->
+                        run.job().isDryRun()
+                                ? run.unless(isCancelled, new TableReverter(run)::revert)
+                                : new TableReverter(run).revert();
                 })
                 .exceptionallyCompose(failure -> {
                     Throwable cause = Async.cause(failure);

@@ -1,6 +1,8 @@
 package dev.decant.operations.backup;
 
 import dev.decant.store.format.Tag;
+import java.time.Instant;
+import java.util.Optional;
 
 /**
  * One table of one point.
@@ -14,6 +16,20 @@ public record BackupSource(
         @Tag(3) String table) {
     public String pointId() {
         return BackupShelf.Point.named(manifest).orElseThrow().id();
+    }
+
+    public String backup() {
+        return manifest.split("/", 3)[1];
+    }
+
+    public Instant ended() {
+        return Instant.ofEpochMilli(
+                BackupShelf.Point.named(manifest).orElseThrow().endedMicros() / 1000);
+    }
+
+    /** Empty unless a creation with that source is filled from a bucket. */
+    public static Optional<BackupSource> of(String text) {
+        return Optional.of(text).filter(it -> it.contains(" ")).map(BackupSource::parse);
     }
 
     /** As an order has it. */

@@ -60,17 +60,18 @@ final class FileLoads {
 
     /** Reads every object of the table. Gives their bytes, or fails with a {@link DamagedObject}. */
     CompletableFuture<Long> check(PointManifest.Entry table) {
-        BackupShelf shelf = bench.shelf(bucket);
-        return shelf.reading(
-                table,
-                run.persist(() -> shelf.read(table))
-                        .thenCompose(manifest -> Async.forEach(
+        return bench.room()
+                .withChain(
+                        run,
+                        bucket,
+                        table,
+                        manifest -> Async.forEach(
                                         manifest.files(),
                                         atOnce(),
                                         file -> run.persist(() -> load(table, file, List.of(), List.of())))
                                 .thenApply(checked -> ChainManifest.Size.NOTHING
                                         .plus(manifest.files())
-                                        .bytes())));
+                                        .bytes()));
     }
 
     /** One try, which fails with a {@link DamagedObject} before it writes any of the file's rows. */
@@ -95,6 +96,14 @@ final class FileLoads {
                                 }
                             });
                 })
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Async.cause(failure) instanceof Unavailable cause
+                                        && !String.valueOf(cause.getMessage()).contains(file.name())
+                                ? new Unavailable(
+                                        "the object " + table.chain() + file.name() + " to be loaded: "
+                                                + cause.getMessage(),
+                                        cause)
+                                : failure))
                 .thenAccept(damage -> {
                     if (!damage.isEmpty()) {
                         throw new DamagedObject(damage);

@@ -13,12 +13,15 @@ import java.util.stream.Collectors;
 /** Reads every object that a point needs. It goes on past a damaged table, so that each such chain is marked and begins anew. */
 final class PointChecker {
     private static final int TABLES_AT_ONCE = 64;
+    private static final int TABLES_HELD = 2000;
     private static final int MOST_NAMED = 10;
 
     private final JobRun run;
     private final BackupSource source;
     private final SortedMap<String, String> damaged = new TreeMap<>();
     private long bytes;
+    private long tables;
+    private boolean hasReadAll;
 
     PointChecker(JobRun run) {
         this.run = run;
@@ -27,22 +30,35 @@ final class PointChecker {
 
     CompletableFuture<JobOutcome> check() {
         return run.announce()
-                .thenCompose(announced -> run.persist(
-                        () -> run.bench().shelf(source.bucket()).read(source.manifest(), PointManifest.class)))
-                .thenApply(point -> point.tables().stream()
-                        .filter(it -> it.name().startsWith(run.job().tablePrefix()))
-                        .toList())
-                .thenCompose(tables -> FileLoads.of(run, source.bucket())
-                        .thenCompose(loads -> Async.forEach(tables, TABLES_AT_ONCE, table -> check(loads, table)))
-                        .thenApply(checked -> new JobOutcome(
-                                run.job(),
-                                damaged.isEmpty() ? JobOutcome.State.DONE : JobOutcome.State.FAILED,
-                                cause(),
-                                run.bench().store().micros(),
-                                source.manifest(),
-                                tables.size(),
-                                bytes,
-                                Optional.empty())));
+                .thenCompose(announced -> FileLoads.of(run, source.bucket()))
+                .thenCompose(loads -> Async.repeatWhile(() -> !hasReadAll, () -> checkSome(loads)))
+                .thenApply(checked -> new JobOutcome(
+                        run.job(),
+                        damaged.isEmpty() ? JobOutcome.State.DONE : JobOutcome.State.FAILED,
+                        cause(),
+                        run.bench().store().micros(),
+                        source.manifest(),
+                        tables,
+                        bytes,
+                        Optional.empty()));
+    }
+
+    private CompletableFuture<Void> checkSome(FileLoads loads) {
+        return run.persist(() -> run.bench()
+                        .room()
+                        .read(
+                                source,
+                                whole -> whole.with(whole.tables().stream()
+                                        .filter(it ->
+                                                it.name().startsWith(run.job().tablePrefix()))
+                                        .skip(tables)
+                                        .limit(TABLES_HELD)
+                                        .toList())))
+                .thenCompose(part -> {
+                    tables += part.tables().size();
+                    hasReadAll = part.tables().size() < TABLES_HELD;
+                    return Async.forEach(part.tables(), TABLES_AT_ONCE, table -> check(loads, table));
+                });
     }
 
     private CompletableFuture<Void> check(FileLoads loads, PointManifest.Entry table) {

@@ -30,6 +30,7 @@ record PointManifest(
      * @param greatestMicros of all timestamps in its rows
      * @param chain its folder
      * @param manifest the name of its {@link ChainManifest} in that folder
+     * @param hasAllMarkers whether the table is known never to have collected deletions. Release 0.7.0 did not say
      */
     record Entry(
             @Tag(1) String name,
@@ -37,7 +38,8 @@ record PointManifest(
             @Tag(3) String separator,
             @Tag(4) long greatestMicros,
             @Tag(5) String chain,
-            @Tag(6) String manifest) {
+            @Tag(6) String manifest,
+            @Tag(64) boolean hasAllMarkers) {
         TableRef ref() {
             return TableRef.of(name, incarnation);
         }
@@ -54,11 +56,12 @@ record PointManifest(
     }
 
     PointManifest onlyOf(Set<TableRef> some) {
-        return new PointManifest(
-                cluster,
-                site,
-                counts,
-                tables.stream().filter(it -> some.contains(it.ref())).toList());
+        return with(tables.stream().filter(it -> some.contains(it.ref())).toList());
+    }
+
+    /** The same point, as far as these of its tables go. */
+    PointManifest with(List<Entry> some) {
+        return new PointManifest(cluster, site, counts, some);
     }
 
     Optional<Entry> table(String name) {

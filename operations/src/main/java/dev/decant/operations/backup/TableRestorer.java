@@ -3,13 +3,12 @@ package dev.decant.operations.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.decant.mover.agreement.BarrierRepair;
-import dev.decant.mover.agreement.RepairRequests;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Fact.OfRestore.Phase;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.catalog.TableRestore;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -36,13 +34,11 @@ final class TableRestorer {
     private final BackupBench bench;
     private final TableRef table;
     private final RestorePace pace;
-    private final Supplier<BarrierRepair> repairs;
 
-    TableRestorer(JobRun run, Supplier<BarrierRepair> repairs) {
+    TableRestorer(JobRun run) {
         this.run = run;
         this.bench = run.bench();
         this.table = run.job().table();
-        this.repairs = repairs;
         this.pace = new RestorePace(bench);
     }
 
@@ -62,10 +58,12 @@ final class TableRestorer {
             }
             String source = restore.source().orElseThrow();
             return (restore.hasBegun() ? Async.done() : bench.record(table, Phase.BEGUN, source))
-                    .thenCompose(begun -> restore.isWholeIn(bench.settings().site())
-                            ? Async.done()
-                            : fill(BackupSource.parse(source)))
-                    .thenCompose(filled -> spread())
+                    .thenCompose(begun -> run.unless(
+                            () -> bench.catalog()
+                                    .load(table.name())
+                                    .thenApply(now -> now.hasEnded(run.job().incarnation())),
+                            () -> fillAndSpread(restore, BackupSource.parse(source))))
+                    .thenApply(whole -> true)
                     .exceptionallyCompose(failure -> {
                         if (Async.cause(failure) instanceof DamagedObject damage) {
                             return bench.record(table, Phase.FAILED, String.valueOf(damage.getMessage()))
@@ -79,33 +77,68 @@ final class TableRestorer {
         });
     }
 
-    private CompletableFuture<Void> fill(BackupSource source) {
-        BackupShelf shelf = bench.shelf(source.bucket());
-        return run.announce()
-                .thenCompose(announced -> run.persist(() -> shelf.read(source.manifest(), PointManifest.class)))
-                .thenCompose(point -> {
-                    PointManifest.Entry entry = point.table(source.table()).orElseThrow();
-                    return shelf.reading(
-                            entry,
-                            run.persist(() -> shelf.read(entry))
-                                    .thenCompose(chain -> FileLoads.of(run, source.bucket())
-                                            .thenCompose(loads -> loadAll(
-                                                    source,
-                                                    chain.files(),
-                                                    loads.atOnce(),
-                                                    file -> load(loads, point, entry, file)))));
-                })
-                .thenCompose(loaded ->
-                        bench.record(table, Phase.WHOLE_IN, bench.settings().site()));
+    /** A guest's rows lie in its host, and would be lost with that. So it too serves the table only once every site has them. */
+    private CompletableFuture<Void> fillAndSpread(TableRestore restore, BackupSource source) {
+        String site = bench.settings().site();
+        String placement = restore.table().primary().orElseThrow().placement();
+        CompletableFuture<Void> spread;
+        if (restore.isWholeIn(site)) {
+            spread = spread();
+        } else if (bench.settings().placements().isIn(placement, site)) {
+            spread = run.announce()
+                    .thenCompose(announced -> fill(source, 0))
+                    .thenCompose(filled -> bench.record(table, Phase.WHOLE_IN, site))
+                    .thenCompose(recorded -> spread());
+        } else {
+            spread = run.announce()
+                    .thenCompose(announced -> run.persist(bench::retirements))
+                    .thenCompose(retirements -> fill(source, retirements)
+                            .thenCompose(filled -> spread())
+                            .thenCompose(passed -> bench.requireRetirements(retirements)));
+        }
+        return spread.thenCompose(passed -> bench.record(table, Phase.WHOLE, ""));
+    }
+
+    private CompletableFuture<Void> fill(BackupSource source, int retirements) {
+        return run.persist(() -> bench.room().read(source)).thenCompose(point -> {
+            PointManifest.Entry entry = point.table(source.table()).orElseThrow();
+            return noteMarkers(entry)
+                    .thenCompose(noted -> FileLoads.of(run, source.bucket()))
+                    .thenCompose(loads -> bench.room()
+                            .withChain(
+                                    run,
+                                    source.bucket(),
+                                    entry,
+                                    chain -> loadAll(
+                                            source,
+                                            retirements,
+                                            chain.files(),
+                                            loads.atOnce(),
+                                            file -> load(loads, point, entry, file))));
+        });
+    }
+
+    /** Servers of the release before could not read the fact. */
+    private CompletableFuture<Void> noteMarkers(PointManifest.Entry entry) {
+        return entry.hasAllMarkers()
+                ? Async.done()
+                : bench.ports()
+                        .level()
+                        .check(FormatLevel.V7)
+                        .thenCompose(may -> may ? bench.record(table, Phase.LACKS_MARKERS, "") : Async.done());
     }
 
     /** The files are taken in an order that spreads them over the shards, and that is the same in every run. */
     private CompletableFuture<Void> loadAll(
-            BackupSource source, List<SavedFile> all, int atOnce, Function<SavedFile, CompletableFuture<Void>> load) {
+            BackupSource source,
+            int retirements,
+            List<SavedFile> all,
+            int atOnce,
+            Function<SavedFile, CompletableFuture<Void>> load) {
         List<SavedFile> files =
                 all.stream().sorted(Comparator.comparing(SavedFile::name)).toList();
         BitSet loaded = new BitSet();
-        return bench.board().restoredFiles(table, source).thenCompose(count -> {
+        return bench.board().restoredFiles(table, source, retirements).thenCompose(count -> {
             loaded.set(0, count.intValue());
             return Async.forEach(
                     IntStream.range(count.intValue(), files.size()).boxed().toList(),
@@ -114,8 +147,8 @@ final class TableRestorer {
                         int before = loaded.nextClearBit(0);
                         loaded.set(index);
                         return before == index
-                                ? Async.bestEffort(
-                                        bench.board().noteRestoredFiles(table, source, loaded.nextClearBit(0)))
+                                ? Async.bestEffort(bench.board()
+                                        .noteRestoredFiles(table, source, retirements, loaded.nextClearBit(0)))
                                 : Async.done();
                     }));
         });
@@ -149,11 +182,7 @@ final class TableRestorer {
         });
     }
 
-    private CompletableFuture<Boolean> spread() {
-        return repairs.get()
-                .run("restore", Optional.of(List.of(table.name())), run::isWanted)
-                .thenCompose(state -> state == RepairRequests.State.DONE
-                        ? bench.record(table, Phase.WHOLE, "").thenApply(recorded -> true)
-                        : completedFuture(false));
+    private CompletableFuture<Void> spread() {
+        return run.passBarrier("its rows to reach every site");
     }
 }

@@ -1,219 +1,238 @@
 package dev.decant.operations.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableReverts;
 import dev.decant.protocol.catalog.TableView;
-import dev.decant.protocol.documents.LiveSet;
 import dev.decant.protocol.documents.TableViews;
-import dev.decant.protocol.documents.WaitingRows;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Unavailable;
-import dev.decant.protocol.rounds.Change;
-import dev.decant.protocol.rounds.Condition;
-import dev.decant.protocol.rounds.Rounds;
-import dev.decant.protocol.rounds.Ruling;
-import dev.decant.protocol.row.Amendments;
-import dev.decant.protocol.row.Key;
-import dev.decant.protocol.row.KeyPage;
-import dev.decant.protocol.row.KeySpan;
-import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.SharedRounds;
-import dev.decant.store.backup.BackupCalls;
-import java.util.Collections;
+import dev.decant.store.port.DamagedObject;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
- * Brings a live table back to a point, and leaves alone the keys that its site has changed since the revert was accepted.
+ * Brings a live table back to a point, and leaves alone the keys that any site has changed since the revert was accepted. Any mover may
+ * repeat any step, at any later time. {@link TableReverts} has the rules.
  *
- * <p>First the revert's timestamp becomes a fact of the table, and every server of the site takes note. From then on each write leaves a
- * greater one in its row: see {@link TableView#stamped}. Only then is the call answered. Each key that differs is then changed by a round,
- * which looks at the row's timestamps. A plain write would not do, as it would overrule a patch that came between the look and the write.
+ * <ol>
+ *   <li>The revert's timestamp, its mark, becomes a fact of the table, and every server of the site takes note. From then on each write
+ *       leaves a greater one in its row: see {@link TableView#stamped}. Only then is the call answered.
+ *   <li>Every object of the point is checked.
+ *   <li>It claims the table, and every other site {@linkplain RevertFacts#yieldIfOwed yields}.
+ *   <li>A barrier brings all that they have acknowledged. Then the {@link RevertScan} writes.
+ *   <li>A second barrier brings its writes to them, and only then does it end, and they decide again. So it is if it is stopped.
+ * </ol>
  */
 final class TableReverter {
-    private static final int ROUNDS_AT_ONCE = 64;
-    private static final int MOST_ROWS_IN_A_PAGE = 500;
-
     private final JobRun run;
     private final BackupBench bench;
     private final BackupJob job;
+    private final String id;
     private final BackupSource source;
-    private final TableViews views;
-    private final Rounds rounds;
-    private final Function<String, CompletableFuture<Void>> handshake;
-    private List<BackupCalls.Recount> recounts = List.of();
-    private int pageRows = MOST_ROWS_IN_A_PAGE;
-    private long put;
-    private long deleted;
-    private long leftAlone;
+    private final RevertFacts facts;
 
-    /** @param handshake is done when no server of the site goes by facts of the table from before the call */
-    TableReverter(JobRun run, Function<String, CompletableFuture<Void>> handshake) {
+    TableReverter(JobRun run) {
         this.run = run;
         this.bench = run.bench();
         this.job = run.job();
+        this.id = job.id();
         this.source = job.source().orElseThrow();
-        this.handshake = handshake;
-        SharedRounds<String, String, TableFacts> loads = new SharedRounds<>(
-                Integer.MAX_VALUE, (table, asked) -> bench.catalog().load(table));
-        this.views = TableViews.byReading(
-                table -> loads.join(table, table), bench.settings().site());
-        this.rounds = new Rounds(
-                bench.ports(), bench.settings().limits(), bench.store().ballots(), views);
+        this.facts = new RevertFacts(bench, job);
     }
 
     CompletableFuture<JobOutcome> revert() {
-        BackupShelf shelf = bench.shelf(source.bucket());
+        if (job.isDryRun()) {
+            return run.announce()
+                    .thenCompose(announced -> readPoint(true))
+                    .thenCompose(this::scan)
+                    .thenApply(this::done);
+        }
+        return facts.load()
+                .thenCompose(reverts -> isOver(reverts) ? Async.done() : carryOutOrStop(reverts))
+                .thenCompose(over -> facts.load())
+                .thenCompose(reverts -> reverts.endOf(id).isPresent() ? completedFuture(reverts) : endStopped(reverts))
+                // So that no site still refuses once the end is shown.
+                .thenCompose(reverts -> reverts.mayHaveWritten(id)
+                        ? run.awaiting("every site to hear of its end", facts::settle)
+                        : completedFuture(reverts))
+                .thenApply(reverts -> JobOutcome.Reverted.parse(
+                                reverts.endOf(id).orElseThrow())
+                        .map(this::done)
+                        .orElseGet(() -> JobOutcome.failed(
+                                job,
+                                reverts.stopOf(id).orElse("it was stopped")
+                                        + (reverts.mayHaveWritten(id) ? ". It may have reverted some keys" : ""),
+                                bench.store().micros())));
+    }
+
+    private boolean isOver(TableReverts reverts) {
+        return reverts.stopOf(id).isPresent() || reverts.endOf(id).isPresent();
+    }
+
+    private JobOutcome done(JobOutcome.Reverted keys) {
+        return new JobOutcome(
+                job, JobOutcome.State.DONE, "", bench.store().micros(), source.manifest(), 1, 0, Optional.of(keys));
+    }
+
+    private CompletableFuture<Void> carryOutOrStop(TableReverts before) {
+        return run.unless(() -> facts.load().thenApply(this::isOver), () -> carryOut(before))
+                .exceptionallyCompose(failure -> {
+                    Throwable cause = Async.cause(failure);
+                    return cause instanceof DamagedObject || cause instanceof RequestRefused
+                            ? awaitLevel()
+                                    .thenCompose(reached -> facts.load())
+                                    .thenCompose(now -> facts.record(now.stop(id, String.valueOf(cause.getMessage()))))
+                            : failedFuture(failure);
+                });
+    }
+
+    private CompletableFuture<Void> carryOut(TableReverts before) {
         return mark().thenCompose(marked -> run.announce())
-                .thenCompose(announced -> run.persist(() -> shelf.read(source.manifest(), PointManifest.class)))
-                .thenCompose(point -> {
-                    PointManifest.Entry entry = point.table(source.table()).orElseThrow();
-                    return FileLoads.of(run, source.bucket())
-                            .thenCompose(loads -> loads.check(entry))
-                            .thenCompose(checked -> bench.counts().now())
-                            .thenAccept(now -> recounts =
-                                    point.recounts(now, bench.settings().retiredSites()))
-                            .thenCompose(known -> shelf.reading(
-                                    entry,
-                                    shelf.read(entry)
-                                            .thenCompose(chain ->
-                                                    revertAll(new ChainReader(shelf, entry.chain(), chain.files())))));
-                })
-                .thenApply(done -> new JobOutcome(
-                        job,
-                        JobOutcome.State.DONE,
-                        "",
-                        bench.store().micros(),
-                        source.manifest(),
-                        1,
-                        0,
-                        Optional.of(new JobOutcome.Reverted(put, deleted, leftAlone))));
+                .thenCompose(announced -> awaitLevel())
+                .thenCompose(reached -> readPoint(!before.mayHaveWritten(id)))
+                .thenCompose(point -> claim(before)
+                        .thenCompose(claimed -> run.persist(this::requireYields))
+                        .thenCompose(yielded -> run.persist(this::beginWriting))
+                        .thenCompose(begun -> scan(point)))
+                .thenCompose(keys -> facts.record(before.end(id, keys.toText())));
     }
 
     private CompletableFuture<Void> mark() {
-        return job.isDryRun()
+        return bench.record(
+                        job.table(),
+                        Fact.OfRestore.Phase.REVERTED,
+                        HexFormat.of().toHexDigits(job.micros()))
+                .thenCompose(recorded -> bench.handshake().apply(job.subject()));
+    }
+
+    /** For a revert that the release before has accepted. */
+    private CompletableFuture<Void> awaitLevel() {
+        return run.persist(() -> bench.ports().level().check(FormatLevel.V7).thenAccept(hasReached -> {
+            if (!hasReached) {
+                throw new Unavailable("the upgrade to end, and the format level to rise");
+            }
+        }));
+    }
+
+    private CompletableFuture<PointManifest> readPoint(boolean checks) {
+        return run.persist(() -> bench.room().read(source))
+                .thenCompose(point -> checks
+                        ? FileLoads.of(run, source.bucket())
+                                .thenCompose(loads -> loads.check(entryIn(point)))
+                                .thenApply(checked -> point)
+                        : completedFuture(point));
+    }
+
+    private PointManifest.Entry entryIn(PointManifest point) {
+        return point.table(source.table()).orElseThrow();
+    }
+
+    /** Every site gets the job first, as that is how it finds the claim, and how another would end it. So none refuses in a cut before. */
+    private CompletableFuture<Void> claim(TableReverts before) {
+        return before.isClaimed(id)
                 ? Async.done()
-                : views.hold(job.table())
-                        .thenCompose(isThere -> bench.record(
-                                job.table(),
-                                Fact.OfRestore.Phase.REVERTED,
-                                HexFormat.of().toHexDigits(job.micros())))
-                        .thenCompose(recorded -> handshake.apply(job.subject()));
-    }
-
-    private CompletableFuture<Void> revertAll(ChainReader chain) {
-        KeySpan[] rest = {KeySpan.ALL};
-        NavigableMap<Key, Row> saved = new TreeMap<>();
-        Key[] savedUpTo = {KeySpan.ALL.from()};
-        return Async.repeatWhile(
-                () -> !rest[0].isEmpty(),
-                () -> run.persist(() -> scan(rest[0])).thenCompose(live -> {
-                    NavigableMap<Key, Row> now = new TreeMap<>();
-                    live.rows().forEach(it -> now.put(it.key(), it));
-                    // The point may have far more rows than the table has here, so they are taken in bounded steps.
-                    return Async.repeatWhile(
-                            () -> rest[0].from().compareTo(live.end()) < 0,
-                            () -> Async.repeatWhile(
-                                            () -> savedUpTo[0].compareTo(live.end()) < 0 && saved.size() < pageRows,
-                                            () -> run.persist(chain::next).thenAccept(page -> {
-                                                page.rows().forEach(it -> saved.put(it.key(), it));
-                                                savedUpTo[0] = page.end();
-                                            }))
-                                    .thenCompose(read -> {
-                                        Key end = Collections.min(List.of(savedUpTo[0], live.end()));
-                                        return revertKeys(saved.headMap(end), now.headMap(end))
-                                                .thenRun(() -> rest[0] = rest[0].beyond(end));
-                                    }));
-                }));
-    }
-
-    /** A page that is too large for the store fails, so each failure halves the next. */
-    private CompletableFuture<KeyPage> scan(KeySpan span) {
-        return views.hold(job.table())
-                .thenCompose(held -> new LiveSet(bench.ports(), held.view(), new WaitingRows())
-                        .scan(span, pageRows)
-                        .thenCompose(page -> held.stands().get().thenApply(stands -> {
-                            if (!stands) {
-                                throw new Unavailable(
-                                        "the storages of table " + job.subject() + " to stay as they are");
+                : run.awaiting("every site to answer", () -> bench.board().settle(job))
+                        .thenCompose(open -> {
+                            if (!open.equals(Optional.of(job))) {
+                                throw new Unavailable("its job to be read again");
                             }
-                            return page;
-                        })))
-                .whenComplete((page, failure) -> pageRows =
-                        failure != null ? Math.max(1, pageRows / 2) : Math.min(MOST_ROWS_IN_A_PAGE, pageRows * 2));
+                            return facts.record(before.claim(id, job.micros(), job.site()));
+                        });
     }
 
-    /** It empties both. */
-    private CompletableFuture<Void> revertKeys(SortedMap<Key, Row> saved, SortedMap<Key, Row> live) {
-        Set<Key> keys = new TreeSet<>(saved.keySet());
-        keys.addAll(live.keySet());
-        return Async.forEach(
-                        List.copyOf(keys),
-                        ROUNDS_AT_ONCE,
-                        key -> revertKey(
-                                key,
-                                Optional.ofNullable(saved.remove(key)).filter(it -> !it.isDeletion()),
-                                Optional.ofNullable(live.remove(key))))
-                .thenRun(run::advanced);
-    }
-
-    private CompletableFuture<Void> revertKey(Key key, Optional<Row> wanted, Optional<Row> row) {
-        Optional<Row> document = row.filter(it -> !it.isDeletion());
-        Amendments.Deadline deadline = wanted.map(it -> BackupCalls.Recount.apply(recounts, it.deadline()))
-                .orElse(Amendments.Deadline.NONE);
-        if (wanted.map(Row::document).equals(document.map(Row::document))
-                && document.stream().allMatch(it -> it.deadline().equals(deadline))) {
-            return Async.done();
-        }
-        Condition unchanged = Condition.unchangedSince(job.micros());
-        if (!unchanged.holdsFor(row)) {
-            leftAlone++;
-            return Async.done();
-        }
-        Change change = new Change(
-                wanted.isPresent() ? Change.Kind.PUT : Change.Kind.DELETE,
-                unchanged,
-                wanted.map(Row::text).orElse(new byte[0]),
-                deadline);
-        return (job.isDryRun() ? completedFuture(true) : run.persist(() -> apply(key, change)))
-                .thenAccept(isApplied -> {
-                    leftAlone += isApplied ? 0 : 1;
-                    put += isApplied && wanted.isPresent() ? 1 : 0;
-                    deleted += isApplied && wanted.isEmpty() ? 1 : 0;
-                });
-    }
-
-    private CompletableFuture<Boolean> apply(Key key, Change change) {
-        return rounds.rule(job.table(), key, change, Optional.empty(), run::isWanted)
-                .thenCompose(ruling -> {
-                    if (ruling.kind() != Ruling.Kind.CONDITION_FAILED) {
-                        // Any other refusal is thrown.
-                        return completedFuture(!ruling.answer().isEmpty());
-                    }
-                    return (ruling.version().isEmpty() ? requireNoCollection() : Async.done()).thenApply(none -> false);
-                });
-    }
-
-    /** The key has no row. It may have been deleted since the revert began, if such markers have been collected, or long before. */
-    private CompletableFuture<Void> requireNoCollection() {
-        return views.hold(job.table()).thenAccept(held -> {
-            if (held.view().markers().collected() > job.micros()) {
-                throw new RequestRefused(
-                        RequestRefused.Kind.CONFLICT,
-                        "version-collected",
-                        "a move has collected deletions that were made since the revert began, so it cannot tell which keys to leave alone: revert again");
+    private CompletableFuture<Void> requireYields() {
+        return bench.settings().ensureSites().thenCompose(sure -> facts.load()).thenAccept(reverts -> {
+            List<String> awaited = bench.settings().sites().stream()
+                    .filter(it -> reverts.isOwedYield(id, it))
+                    .toList();
+            if (!awaited.isEmpty() || !reverts.isClaimed(id)) {
+                throw new Unavailable("a mover of " + String.join(", ", awaited) + " to take note of it");
             }
         });
+    }
+
+    private CompletableFuture<Void> beginWriting() {
+        return facts.settle().thenCompose(reverts -> switch (reverts.rivalryOf(id, job.micros(), job.writersBefore())) {
+            case WRITES -> facts.record(reverts.writing(id));
+            case WAITS -> throw new Unavailable("an earlier revert of the table to give way");
+            case LOSES ->
+                throw new RequestRefused(
+                        RequestRefused.Kind.CONFLICT,
+                        "revert-in-progress",
+                        "another revert of the table was asked for at the same time");
+        });
+    }
+
+    /** It begins again if a site is retired meanwhile, which may have taken its writes along, or left some that it has not seen. */
+    private CompletableFuture<JobOutcome.Reverted> scan(PointManifest point) {
+        return run.persist(bench::retirements)
+                .thenCompose(retirements -> run.passBarrier("every site's writes to get here")
+                        .thenCompose(passed -> scan(point, retirements))
+                        .thenCompose(keys -> job.isDryRun()
+                                ? completedFuture(keys)
+                                : run.passBarrier("its writes to reach every site")
+                                        .thenCompose(passed -> bench.requireRetirements(retirements))
+                                        .thenApply(same -> keys)));
+    }
+
+    private CompletableFuture<JobOutcome.Reverted> scan(PointManifest point, int retirements) {
+        PointManifest.Entry entry = entryIn(point);
+        JobOutcome.Progress start = run.progress()
+                .map(it -> it.retirements() == retirements ? it : it.again(retirements))
+                .orElseGet(() -> JobOutcome.Progress.none(retirements));
+        return run.persist(bench.counts()::now)
+                .thenCompose(now -> bench.room()
+                        .withChain(
+                                run,
+                                source.bucket(),
+                                entry,
+                                chain -> new RevertScan(
+                                                run,
+                                                viewsUntilOver(),
+                                                new ChainReader(
+                                                        bench.shelf(source.bucket()), entry.chain(), chain.files()),
+                                                point.recounts(
+                                                        now, bench.settings().retiredSites()),
+                                                start)
+                                        .run()));
+    }
+
+    /** A round looks at its view after its promise. So once the revert is stopped, no mover's can write after the open ones are finished. */
+    private TableViews viewsUntilOver() {
+        SharedRounds<String, String, TableFacts> loads = new SharedRounds<>(
+                Integer.MAX_VALUE,
+                (table, asked) -> bench.catalog().load(table).thenApply(loaded -> {
+                    if (isOver(facts.in(loaded))) {
+                        throw new Unavailable("the revert to end, as it has been stopped");
+                    }
+                    return loaded;
+                }));
+        return TableViews.byReading(
+                table -> loads.join(table, table), bench.settings().site());
+    }
+
+    private CompletableFuture<TableReverts> endStopped(TableReverts stopped) {
+        if (stopped.stopOf(id).isEmpty()) {
+            throw new Unavailable("the facts of table " + job.subject() + " to be read again");
+        }
+        return (stopped.mayHaveWritten(id)
+                        ? run.announce()
+                                .thenCompose(announced -> run.persist(facts::finishRounds))
+                                .thenCompose(finished -> run.passBarrier("its last writes to reach every site"))
+                        : Async.done())
+                .thenCompose(spread -> facts.record(stopped.end(id, "")))
+                .thenCompose(ended -> facts.load())
+                .thenApply(now -> Optional.of(now)
+                        .filter(it -> it.endOf(id).isPresent())
+                        .orElseThrow(() -> new Unavailable("the catalog to show the revert's end")));
     }
 }

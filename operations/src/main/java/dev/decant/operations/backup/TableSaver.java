@@ -51,7 +51,7 @@ final class TableSaver {
     /** A switch normally follows its promotion at once, and saving both storages costs twice as much. */
     private static final Duration SWITCHES_WITHIN = Duration.ofSeconds(10);
 
-    private record Reading(TableIncarnation table, List<Storage> storages, String era) {}
+    private record Reading(TableIncarnation table, List<Storage> storages, String era, boolean hasAllMarkers) {}
 
     private record Source(Storage storage, Shard shard) {}
 
@@ -168,7 +168,8 @@ final class TableSaver {
                                     " ",
                                     point.bucket(),
                                     storages.stream().map(Storage::id).collect(Collectors.joining(" ")),
-                                    switched));
+                                    switched),
+                            table.markerFloor() == 0 && !facts.restoreOf(table).lacksMarkers());
                 });
     }
 
@@ -304,7 +305,8 @@ final class TableSaver {
                             .max()
                             .orElse(0),
                     saved.chain,
-                    written.name().substring(saved.chain.length()));
+                    written.name().substring(saved.chain.length()),
+                    reading.hasAllMarkers);
             long earlier = head.filter(it -> it.point().equals(point.id()))
                     .map(ChainHead::bytes)
                     .orElse(0L);

@@ -64,7 +64,8 @@ final class StatusReporter {
                 incarnation.separator(),
                 facts.homeOf(incarnation).shown(),
                 facts.restoreOf(incarnation).isAwaitedIn(settings.site()),
-                facts.restoreOf(incarnation).failureIn(settings.site())));
+                facts.restoreOf(incarnation).failureIn(settings.site()),
+                facts.restoreOf(incarnation).expectedSource()));
     }
 
     /** A site that was added later has no part in a purge that was over by then. */

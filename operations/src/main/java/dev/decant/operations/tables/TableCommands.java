@@ -100,6 +100,17 @@ public final class TableCommands {
         });
     }
 
+    /** The creation that a call with this key has ordered, if this site knows of one. */
+    public CompletableFuture<Optional<Order>> creationBy(String table, Optional<String> idempotencyKey) {
+        return idempotencyKey.isEmpty()
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : commandQueue
+                        .look(table)
+                        .thenCompose(facts -> commandQueue.findRepeated(
+                                facts, TableCommandQueue.digest("creation", idempotencyKey), any -> true))
+                        .thenApply(earlier -> earlier.map(OrderState::order));
+    }
+
     /** A name that is used again asks every site for the key, as one may have found the earlier table. It needs them all anyway. */
     private CompletableFuture<Created> createOnce(
             TableFacts facts, TableRequest request, Order.Origin origin, IntFunction<CompletableFuture<Void>> first) {
@@ -313,7 +324,8 @@ public final class TableCommands {
                     table.separator(),
                     table.home(),
                     table.isRestoring(),
-                    table.restoreFailure()));
+                    table.restoreFailure(),
+                    table.restoredFrom()));
         }
         // A site that has joined since never gives one. Whoever promoted the creation had all that there are.
         return commandQueue.inEverySite(table.table().name(), creation.order()).thenApply(known -> {

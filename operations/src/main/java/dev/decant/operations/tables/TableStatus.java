@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param neverServed whether this site is sure to have acknowledged no write to it. The lack of a primary does not prove that
  * @param separator empty unless its keys are ordered
  * @param home see {@link dev.decant.protocol.catalog.TableHome#shown}
+ * @param restoredFrom see {@link dev.decant.protocol.catalog.TableRestore#expectedSource}
  */
 public record TableStatus(
         TableRef table,
@@ -23,4 +24,5 @@ public record TableStatus(
         String separator,
         String home,
         boolean isRestoring,
-        Optional<String> restoreFailure) {}
+        Optional<String> restoreFailure,
+        Optional<String> restoredFrom) {}

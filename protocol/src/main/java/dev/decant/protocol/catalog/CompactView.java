@@ -36,7 +36,7 @@ public final class CompactView {
 
     static byte[] encode(TableView view) {
         MarkerFloors markers = view.markers();
-        return RecordCodec.out()
+        RecordCodec.Out all = RecordCodec.out()
                 .number(view.incarnation())
                 .list(view.live(), RecordCodec.Out::storage)
                 .number(view.versionFloor())
@@ -52,7 +52,11 @@ public final class CompactView {
                         (out, fact) ->
                                 out.text(fact.toRow().key()).bytes(fact.toRow().value()))
                 .number(view.revertMark())
-                .flag(view.isRestoring())
+                .flag(view.isRestoring());
+        TableView.Bars bars = view.bars();
+        return (bars.equals(TableView.Bars.NONE)
+                        ? all
+                        : all.flag(bars.amendments()).flag(bars.backfills()))
                 .seal();
     }
 
@@ -75,7 +79,8 @@ public final class CompactView {
                         in.flag(),
                         new TableHome(in.text(), in.list(CompactView::readOfHome)),
                         in.number(),
-                        in.flag()));
+                        in.flag(),
+                        in.hasMore() ? new TableView.Bars(in.flag(), in.flag()) : TableView.Bars.NONE));
     }
 
     private static Owed readOwed(RecordCodec.In in) {

@@ -185,7 +185,7 @@ public sealed interface Fact {
         }
     }
 
-    /** A step of the table's restore, or the start of a revert: see {@link TableRestore}. Its row lies where those of homes do. */
+    /** A step of the table's restore, or of a revert: see {@link TableRestore} and {@link TableReverts}. Its row lies where those of homes do. */
     record OfRestore(int incarnation, Phase phase, String detail) implements Fact {
         /** What the fact says, and what its detail is. */
         public enum Phase implements Coded {
@@ -198,7 +198,15 @@ public sealed interface Fact {
             /** For that cause. */
             FAILED(4),
             /** A revert has begun at that timestamp, in hex. */
-            REVERTED(5);
+            REVERTED(5),
+            /** This and the next four are steps of a revert, whose details {@link TableReverts} has. */
+            REVERT_CLAIMED(6),
+            REVERT_YIELDED(7),
+            REVERT_WRITES(8),
+            REVERT_STOPPED(9),
+            REVERT_ENDED(10),
+            /** The table that it is restored from may have collected deletions. It has no detail. */
+            LACKS_MARKERS(11);
 
             private final int code;
 
@@ -219,10 +227,15 @@ public sealed interface Fact {
 
         @Override
         public MetadataRow toRow() {
-            boolean isOneOfSeveral = phase == Phase.WHOLE_IN || phase == Phase.REVERTED;
+            String which =
+                    switch (phase) {
+                        case BEGUN, WHOLE, FAILED, LACKS_MARKERS -> "";
+                        case WHOLE_IN, REVERTED, REVERT_CLAIMED, REVERT_YIELDED -> detail;
+                        case REVERT_WRITES, REVERT_STOPPED, REVERT_ENDED -> detail.split(" ", 2)[0];
+                    };
             return line(
                     rank(),
-                    "k" + phase.code() + (isOneOfSeveral ? detail : ""),
+                    "k" + phase.code() + which,
                     RecordCodec.out().code(phase).text(detail));
         }
     }

@@ -162,17 +162,27 @@ public record TableFacts(
                     TableRestore restore = restoreOf(it);
                     return restore.isAwaitedIn(site)
                             ? TableView.restoring(it.number())
-                            : it.viewIn(site).with(homeOf(it), restore.revertMark());
+                            : it.viewIn(site)
+                                    .with(
+                                            homeOf(it),
+                                            restore.revertMark(),
+                                            new TableView.Bars(
+                                                    revertsOf(it.number()).isClaimedOutside(site),
+                                                    restore.lacksMarkers()));
                 })
                 .orElse(TableView.NONE);
     }
 
     public TableRestore restoreOf(TableIncarnation incarnation) {
-        return new TableRestore(
-                incarnation,
-                ofRestores.stream()
-                        .filter(it -> it.incarnation() == incarnation.number())
-                        .toList());
+        return new TableRestore(incarnation, ofRestoresOf(incarnation.number()));
+    }
+
+    public TableReverts revertsOf(int incarnation) {
+        return new TableReverts(incarnation, ofRestoresOf(incarnation));
+    }
+
+    private List<Fact.OfRestore> ofRestoresOf(int incarnation) {
+        return ofRestores.stream().filter(it -> it.incarnation() == incarnation).toList();
     }
 
     /** Until the incarnation has a primary, a racing creation can change it. */

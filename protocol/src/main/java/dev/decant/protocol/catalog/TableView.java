@@ -26,7 +26,18 @@ public record TableView(
         boolean getsSkipMirror,
         TableHome home,
         long revertMark,
-        boolean isRestoring) {
+        boolean isRestoring,
+        Bars bars) {
+    /**
+     * The writes that a site refuses.
+     *
+     * @param amendments patches and conditions: see {@link TableReverts#isClaimedOutside}
+     * @param backfills see {@link TableRestore#lacksMarkers}
+     */
+    public record Bars(boolean amendments, boolean backfills) {
+        public static final Bars NONE = new Bars(false, false);
+    }
+
     public static final TableView NONE = new TableView(0, List.of(), 0);
 
     public TableView(int incarnation, List<Storage> live, long versionFloor) {
@@ -40,24 +51,34 @@ public record TableView(
             MarkerFloors markers,
             Optional<Owed> owed,
             boolean getsSkipMirror) {
-        this(incarnation, live, versionFloor, markers, owed, getsSkipMirror, TableHome.NONE, 0, false);
+        this(incarnation, live, versionFloor, markers, owed, getsSkipMirror, TableHome.NONE, 0, false, Bars.NONE);
     }
 
     static TableView restoring(int incarnation) {
         return new TableView(
-                incarnation, List.of(), 0, MarkerFloors.NONE, Optional.empty(), false, TableHome.NONE, 0, true);
+                incarnation,
+                List.of(),
+                0,
+                MarkerFloors.NONE,
+                Optional.empty(),
+                false,
+                TableHome.NONE,
+                0,
+                true,
+                Bars.NONE);
     }
 
-    TableView with(TableHome its, long mark) {
+    TableView with(TableHome its, long mark, Bars barred) {
         return live.isEmpty()
                 ? this
-                : new TableView(incarnation, live, versionFloor, markers, owed, getsSkipMirror, its, mark, false);
+                : new TableView(
+                        incarnation, live, versionFloor, markers, owed, getsSkipMirror, its, mark, false, barred);
     }
 
     /** For a retired site, which has no mover to make up for a loss, and is exported as it is. */
     public TableView owingNothing() {
         return new TableView(
-                incarnation, live, versionFloor, markers, Optional.empty(), false, home, revertMark, isRestoring);
+                incarnation, live, versionFloor, markers, Optional.empty(), false, home, revertMark, isRestoring, bars);
     }
 
     /** What every new timestamp goes above. */

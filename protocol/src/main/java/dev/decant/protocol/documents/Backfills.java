@@ -57,7 +57,7 @@ public final class Backfills {
     }
 
     private CompletableFuture<Looked> look(TableRef table, TableView view, Key key, byte[] document) {
-        if (hasBegunCollecting(view)) {
+        if (hasBegunCollecting(view) || view.bars().backfills()) {
             throw collecting();
         }
         return documents
@@ -112,6 +112,6 @@ public final class Backfills {
         return new RequestRefused(
                 RequestRefused.Kind.GONE,
                 "deletions-collected",
-                "this table has begun to collect its deletions, so a backfill could bring a deleted document back: backfill a new table");
+                "this table, or the one that it was restored from, may have collected deletions, so a backfill could bring a deleted document back: backfill a new table");
     }
 }

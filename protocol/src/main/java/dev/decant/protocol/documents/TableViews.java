@@ -18,6 +18,11 @@ public interface TableViews {
     /** It fails as a request for a document of that table would. */
     CompletableFuture<Held> hold(TableRef table);
 
+    /** The same for a patch. The view does not bar it for a revert that had ended in this site's catalog before the call. */
+    default CompletableFuture<Held> holdToPatch(TableRef table) {
+        return hold(table);
+    }
+
     /**
      * The same for a write with a condition. It also fails where this site surely has nothing to say to that.
      *

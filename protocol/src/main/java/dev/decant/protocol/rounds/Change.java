@@ -74,6 +74,11 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
                 && condition.kind() != Condition.Kind.UNCHANGED;
     }
 
+    /** Whether it builds on the row that it finds, so that another site's revert must not cross it. */
+    boolean isAmendment() {
+        return kind == Kind.PATCH || isConditional();
+    }
+
     Effect applyTo(Key key, Optional<Row> row, Moment now) {
         Optional<Row> document = row.filter(it -> !it.isDeletion());
         if (!condition.holdsFor(row) || condition.isUnknownFor(row, now.rootFloor)) {

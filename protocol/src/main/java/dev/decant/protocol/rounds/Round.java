@@ -321,6 +321,11 @@ final class Round {
             object(petition, id, objection.get());
             return Async.done();
         }
+        if (change.isAmendment() && held.view().bars().amendments()) {
+            answers.add(() -> petition.fail(
+                    new Unavailable("patches and conditions wait for another site's revert of this table to end")));
+            return Async.done();
+        }
         // After the read: the client may since have written again, and this write must not be applied on top of that.
         if (!petition.isWanted.getAsBoolean()) {
             petition.fail(Unavailable.hungUp());

@@ -77,7 +77,8 @@ class CompactViewTest {
                 random.nextBoolean(),
                 new TableHome(random.nextBoolean() ? "" : "b", claims),
                 random.nextLong(),
-                random.nextBoolean());
+                random.nextBoolean(),
+                new TableView.Bars(random.nextBoolean(), random.nextBoolean()));
     }
 
     private static Storage anyStorage(Random random) {

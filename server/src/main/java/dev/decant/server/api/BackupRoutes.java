@@ -6,6 +6,7 @@ import dev.decant.mover.config.Durations;
 import dev.decant.operations.backup.BackupCommands;
 import dev.decant.operations.backup.BackupJob;
 import dev.decant.operations.backup.BackupSchedule;
+import dev.decant.operations.backup.BackupSource;
 import dev.decant.operations.backup.JobOutcome;
 import dev.decant.operations.backup.PointChoice;
 import dev.decant.operations.backup.ScheduleChange;
@@ -18,6 +19,7 @@ import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -76,6 +78,12 @@ public record BackupRoutes(BackupCommands backups) implements RouteGroup {
                     call.table(table),
                     Optional.ofNullable(point),
                     Optional.ofNullable(at));
+        }
+    }
+
+    record SavedJson(String bucket, String backup, String table, String point, Instant ended) {
+        static SavedJson of(BackupSource it) {
+            return new SavedJson(it.bucket(), it.backup(), it.table(), it.pointId(), it.ended());
         }
     }
 
@@ -153,6 +161,44 @@ public record BackupRoutes(BackupCommands backups) implements RouteGroup {
                 "/v1/tables/{table}/reverts/{id}",
                 Role.READER,
                 call -> status(BackupJob.Kind.REVERT, call.table(), call));
+        routes.delete(PATH + "/checks/{id}", Role.OPERATOR, call -> cancel(BackupJob.Kind.CHECK, nameIn(call), call))
+                .actingOnEveryRepeat();
+        routes.delete(
+                        "/v1/tables/{table}/reverts/{id}",
+                        Role.OPERATOR,
+                        call -> cancel(BackupJob.Kind.REVERT, call.table(), call))
+                .actingOnEveryRepeat();
+        routes.get("/v1/tables/{table}/point", Role.OPERATOR, this::lookUp)
+                .withQuery("bucket", "backup", "point", "at")
+                .in(Route.Lane.LISTING);
+    }
+
+    private CompletableFuture<Reply> cancel(BackupJob.Kind kind, String subject, ApiCall call) {
+        return backups.cancel(kind, subject, call.path("id"))
+                .thenApply(it -> Reply.json(it.state() == JobOutcome.State.RUNNING ? 202 : 200, toJson(it)));
+    }
+
+    private CompletableFuture<Reply> lookUp(ApiCall call) {
+        Source source = InputValidation.orInvalid("invalid-query", () -> {
+            require(
+                    call.query("bucket").isPresent() && call.query("backup").isPresent(),
+                    "give \"bucket\" and \"backup\"");
+            return new Source(
+                    call.query("bucket").orElseThrow(),
+                    call.query("backup").orElseThrow(),
+                    call.table(),
+                    call.query("point").orElse(null),
+                    call.query("at").map(BackupRoutes::timeOf).orElse(null));
+        });
+        return backups.lookUp(source.choiceFor(call)).thenApply(it -> Reply.json(200, SavedJson.of(it)));
+    }
+
+    private static Instant timeOf(String text) {
+        try {
+            return Instant.parse(text);
+        } catch (DateTimeParseException e) {
+            throw new IllegalArgumentException("\"at\" must be a time such as 2027-01-05T09:00:00Z", e);
+        }
     }
 
     private CompletableFuture<Reply> put(ApiCall call) {

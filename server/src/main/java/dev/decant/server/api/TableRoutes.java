@@ -3,6 +3,7 @@ package dev.decant.server.api;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.decant.mover.config.Durations;
 import dev.decant.operations.backup.BackupCommands;
+import dev.decant.operations.backup.BackupSource;
 import dev.decant.operations.plan.Pins;
 import dev.decant.operations.tables.HomeCommands;
 import dev.decant.operations.tables.TableCommands;
@@ -65,6 +66,7 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
             String home,
             boolean restoring,
             @Nullable String restoreFailed,
+            BackupRoutes.@Nullable SavedJson restoredFrom,
             boolean pinned) {
         static TableJson of(TableStatus table, Set<TableRef> pinned, Grant reader) {
             MoveJson move = table.move().map(it -> MoveJson.of(it, reader)).orElse(null);
@@ -79,6 +81,11 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
                     table.home(),
                     table.isRestoring(),
                     table.restoreFailure().orElse(null),
+                    table.restoredFrom()
+                            .flatMap(BackupSource::of)
+                            .filter(it -> reader.covers(it.table()))
+                            .map(BackupRoutes.SavedJson::of)
+                            .orElse(null),
                     pinned.contains(table.table()));
         }
     }
