@@ -13,6 +13,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
+import org.rocksdb.Env;
+import dev.decant.os.QuickExit;
 import org.rocksdb.RocksDB;
 import org.rocksdb.util.Environment;
 
@@ -29,6 +31,9 @@ public final class RocksLibrary {
         Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
         try {
             RocksDB.loadLibrary(List.of(unpackInto(Folders.privateIn(temporary)).toString()));
+            // Its destructor waits for every flush and compaction, and must have been made for it to be skipped.
+            var unused = Env.getDefault();
+            QuickExit.skipDestructors();
             isLoaded = true;
         } catch (IOException | UnsatisfiedLinkError e) {
             throw new IllegalArgumentException(
