@@ -25,8 +25,7 @@ class OpenSeedsTest {
                 3610000024L,
                 3610000154L,
                 3610000235L,
-                3610000489L,
-                3610000522L
+                3610000489L
             })
     void everyPromiseHolds(long seed) throws Exception {
         List<Failure> failures = SeedsTest.run(new Seeds(seed, seed)).failures();

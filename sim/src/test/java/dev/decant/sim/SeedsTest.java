@@ -76,6 +76,7 @@ class SeedsTest {
         assertThat(summary.failures()).isEmpty();
         assertThat(summary.paths().get("objects-deleted")).isGreaterThan(50);
         assertThat(summary.paths().get("archive-unreadable")).isGreaterThan(10);
+        assertThat(summary.paths().get("object-mended")).isPositive();
     }
 
     /** There, identity hashes and the order of {@code Set.of} differ, and one thread takes the seeds in turn. */

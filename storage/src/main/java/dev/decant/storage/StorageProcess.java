@@ -10,6 +10,7 @@ import dev.decant.server.access.Tokens;
 import dev.decant.server.monitoring.ReleaseGauges;
 import dev.decant.storage.disk.Proofs;
 import dev.decant.storage.disk.RocksDisks;
+import dev.decant.storage.work.ArchiveWorkers;
 import dev.decant.storage.work.PacedWorkers;
 import dev.decant.store.call.NodeCalls;
 import dev.decant.store.format.Group;
@@ -96,7 +97,10 @@ final class StorageProcess {
                 workers,
                 events,
                 ConfiguredBuckets.open(config.buckets(), loop),
-                new PacedWorkers(config.name(), loop, budget, Math.max(cores, WAITING_FOR_BUCKETS), threadCpuNanos));
+                new ArchiveWorkers(
+                        new PacedWorkers(
+                                config.name(), loop, budget, Math.max(cores, WAITING_FOR_BUCKETS), threadCpuNanos),
+                        Runtime.getRuntime().maxMemory()));
         loop.reportBugsTo(ports.events());
         node = onLoop(() -> new StoreNode(
                         ports,

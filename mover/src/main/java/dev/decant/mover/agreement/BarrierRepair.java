@@ -16,6 +16,7 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.format.Group;
+import dev.decant.store.transfer.ArchiveCalls;
 import dev.decant.store.transfer.Barriers;
 import java.time.Duration;
 import java.util.HashMap;
@@ -53,6 +54,7 @@ public final class BarrierRepair {
     private State state = State.RUNNING;
     private long advancedAt;
     private long advances;
+    private boolean checksObjects;
 
     public BarrierRepair(Ports ports, Settings settings, Copies copies, Barriers barriers) {
         this.ports = ports;
@@ -61,6 +63,12 @@ public final class BarrierRepair {
         this.copies = copies;
         this.barriers = barriers;
         this.advancedAt = ports.loop().nanos();
+    }
+
+    /** For an operator, who is promised that every site can read every write. It then also waits until archives' objects are mended. */
+    public BarrierRepair withObjects() {
+        checksObjects = true;
+        return this;
     }
 
     /** @param tables absent for all */
@@ -153,7 +161,10 @@ public final class BarrierRepair {
         return incarnation
                 .primary()
                 .map(primary -> copies.forEachRemainingShard(
-                        primary, shard -> copies.replicas().marks().ofFilled(site, shard)))
+                                primary, shard -> copies.replicas().marks().ofFilled(site, shard))
+                        .thenCompose(filled -> checksObjects
+                                ? copies.archives().require(primary, site, ArchiveCalls.Depth.LISTED, () -> true)
+                                : Async.done()))
                 .orElseGet(Async::done);
     }
 

@@ -43,6 +43,10 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
     /** How the label of a pass begins that fills a shard which every site has lost. */
     static final String AFTER_LOSS = "lost-";
 
+    public ArchiveChecks archives() {
+        return new ArchiveChecks(replicas);
+    }
+
     CompletableFuture<Void> open(Owner owner, Storage storage) {
         return open(replicas, owners, owner, storage);
     }

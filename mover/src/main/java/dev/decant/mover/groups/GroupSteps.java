@@ -26,12 +26,14 @@ import dev.decant.store.format.Group;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.quorum.GroupLogs;
+import dev.decant.store.transfer.ArchiveCalls.Depth;
 import dev.decant.store.transfer.Barriers;
 import dev.decant.store.transfer.Errands;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -147,6 +149,7 @@ public final class GroupSteps implements StepWork {
     public CompletableFuture<Void> answeredLately(Storage target) {
         return Copies.forEachShard(
                         target, shard -> Async.map(settings.sites(), site -> barriers.vectorOf(shard.group(), site)))
+                .thenCompose(answered -> requireReadable(target, settings.sites(), Depth.SAMPLE, () -> true))
                 .exceptionally(failure -> {
                     throw new Unavailable("placement %s to answer in every site (%s)"
                             .formatted(target.placement(), Async.cause(failure).getMessage()));
@@ -156,6 +159,7 @@ public final class GroupSteps implements StepWork {
     @Override
     public CompletableFuture<Void> requireServed(MoveTask task, Storage target) {
         return Copies.forEachShard(target, copies::requireFilled)
+                .thenCompose(filled -> requireWhole(task, List.of(settings.site())))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         Async.cause(failure) instanceof Unavailable cause
                                 ? new Unavailable(
@@ -166,13 +170,55 @@ public final class GroupSteps implements StepWork {
     }
 
     @Override
+    public CompletableFuture<Void> beforePurge(MoveTask task) {
+        return requireWhole(task, settings.sites())
+                .exceptionallyCompose(failure -> waitFor("every site to read all of the copy that stays", failure));
+    }
+
+    /** An order that gives up no copy has nothing to lose. */
+    private CompletableFuture<Void> requireWhole(MoveTask task, List<String> sites) {
+        return task.order()
+                .target()
+                .filter(any ->
+                        task.incarnation().storages(settings.sites()).stream().anyMatch(task.order()::retires))
+                .map(target -> requireReadable(target, sites, Depth.READ, task::isWanted))
+                .orElseGet(Async::done);
+    }
+
+    private CompletableFuture<Void> requireReadable(
+            Storage storage, List<String> sites, Depth depth, BooleanSupplier wanted) {
+        return Async.forEach(sites, sites.size(), site -> copies.archives().require(storage, site, depth, wanted));
+    }
+
+    /** A cancel that only lets a mirror go is not held up, as this site depends on its target already. */
+    private CompletableFuture<Void> requireFitToPromote(MoveTask task, TableIncarnation incarnation) {
+        return task.order()
+                .target()
+                .filter(target -> incarnation
+                        .lastSwitchIn(settings.site())
+                        .filter(it -> !it.equals(target))
+                        .isPresent())
+                .map(target -> requireReadable(target, List.of(settings.site()), Depth.LISTED, task::isWanted))
+                .orElseGet(Async::done)
+                .exceptionallyCompose(failure -> waitFor("the mirror to be readable", failure));
+    }
+
+    private static CompletableFuture<Void> waitFor(String what, Throwable failure) {
+        return CompletableFuture.failedFuture(
+                Async.cause(failure) instanceof Unavailable cause
+                        ? new Unavailable(what + " (" + cause.getMessage() + ")")
+                        : failure);
+    }
+
+    @Override
     public CompletableFuture<Void> beforePromotion(MoveTask task) {
-        return carryLast(task, task.incarnation());
+        return requireFitToPromote(task, task.incarnation()).thenCompose(fit -> carryLast(task, task.incarnation()));
     }
 
     @Override
     public CompletableFuture<Void> beforeSwitch(MoveTask task, TableIncarnation incarnation) {
-        return lost.switches().around(task.order(), () -> carryLast(task, incarnation));
+        return requireFitToPromote(task, incarnation)
+                .thenCompose(fit -> lost.switches().around(task.order(), () -> carryLast(task, incarnation)));
     }
 
     private CompletableFuture<Void> carryLast(MoveTask task, TableIncarnation incarnation) {

@@ -106,6 +106,7 @@ public final class GroupTidier {
     private final Copies copies;
     private final StrayCopies strays;
     private final LostShards lost;
+    private final BadObjects badObjects;
     private final StoreClient store;
     private final TidyNotes notes;
 
@@ -127,6 +128,7 @@ public final class GroupTidier {
         this.copies = copies;
         this.strays = new StrayCopies(ports, settings, catalog, copies);
         this.lost = lost;
+        this.badObjects = new BadObjects(ports, settings, catalog, copies);
         this.store = copies.replicas().store();
         this.notes = new TidyNotes(store);
     }
@@ -319,6 +321,7 @@ public final class GroupTidier {
         AskInventory ask = new AskInventory(run, last.vector, Optional.empty());
         return watch(holder, false, inventory(holder, ask)).thenCompose(first -> {
             copies.replicas().heardFrom(holder);
+            first.body().damage().forEach(badObjects::notice);
             boolean isWhole = first.voice().run() != run;
             Map<Shard, Held> due = isWhole ? new TreeMap<>() : last.pending;
             last.pending = due;

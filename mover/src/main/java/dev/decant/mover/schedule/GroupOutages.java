@@ -1,7 +1,9 @@
 package dev.decant.mover.schedule;
 
 import dev.decant.mover.config.Limits;
+import dev.decant.mover.groups.ArchiveChecks;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.protocol.support.SharedRounds;
@@ -31,11 +33,13 @@ public final class GroupOutages {
 
     private final StoreClient store;
     private final Limits limits;
+    private final ArchiveChecks archives;
     private final Map<Long, Watch> watches = new TreeMap<>();
     private final SharedRounds<Long, Watch, Void> looks =
             new SharedRounds<>(Integer.MAX_VALUE, (group, asked) -> look(group, asked.get(0)));
 
-    public GroupOutages(StoreClient store, Limits limits) {
+    public GroupOutages(StoreClient store, Limits limits, ArchiveChecks archives) {
+        this.archives = archives;
         this.store = store;
         this.limits = limits;
     }
@@ -51,6 +55,11 @@ public final class GroupOutages {
             });
             return Async.done();
         });
+    }
+
+    /** An archive's replicas also answer while its bucket does not. */
+    CompletableFuture<Void> requireReadable(Storage storage) {
+        return archives.sample(storage);
     }
 
     /** Two answers are equal only if the group has served between them. */

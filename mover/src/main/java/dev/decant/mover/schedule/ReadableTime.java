@@ -101,8 +101,9 @@ final class ReadableTime {
                         .mapToObj(run -> storage.rangeOfRun(run).from())
                         .toList();
         return Async.forEach(
-                hashes,
-                PROBES_AT_ONCE,
-                hash -> ports.rows().scan(storage, KeySpan.of(new HashRange(hash, hash + 1)), 1));
+                        hashes,
+                        PROBES_AT_ONCE,
+                        hash -> ports.rows().scan(storage, KeySpan.of(new HashRange(hash, hash + 1)), 1))
+                .thenCompose(served -> outages.requireReadable(storage));
     }
 }

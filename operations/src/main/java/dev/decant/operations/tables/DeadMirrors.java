@@ -25,17 +25,25 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
- * Cancels a move whose mirror has had no quorum in this site for long, while clients ask for its table. From {@code mirroring} on they need
+ * Cancels a move whose mirror has had no quorum in this site for long, or none that can read its objects, while clients ask for its table. From {@code mirroring} on they need
  * both copies, and the cancel frees them of the dead one. The time counts only while the old copy serves and every site answers, so
  * neither a cut nor this mover's own trouble cancels anything.
  */
 public final class DeadMirrors {
     private static final int AT_ONCE = 64;
 
-    /** Ways to look at a shard in this site, which fail without a quorum. */
-    public record Probes(Function<Long, CompletableFuture<?>> answers, Function<Shard, CompletableFuture<?>> serves) {}
+    /**
+     * Ways to look at a copy in this site, which fail without a quorum.
+     *
+     * @param reads also fails for an archive that cannot read its objects
+     */
+    public record Probes(
+            Function<Long, CompletableFuture<?>> answers,
+            Function<Shard, CompletableFuture<?>> serves,
+            Function<Storage, CompletableFuture<?>> reads) {}
 
     private static final class Watched {
         final Order move;
@@ -128,8 +136,11 @@ public final class DeadMirrors {
                                 .distinct()
                                 .toList(),
                         group -> answers.computeIfAbsent(group, this::answers))
-                .thenCompose(all -> {
-                    if (!all.contains(false)) {
+                .thenCompose(all -> all.contains(false)
+                        ? CompletableFuture.completedFuture(false)
+                        : passes(() -> probes.reads.apply(mirror)))
+                .thenCompose(isAlive -> {
+                    if (isAlive) {
                         it.failedLooks = 0;
                         return Async.done();
                     }
@@ -137,7 +148,9 @@ public final class DeadMirrors {
                                     it.source,
                                     shard -> gate.pass(
                                             () -> probes.serves.apply(shard).thenApply(served -> true)))
-                            .thenCompose(served -> catalog.settle(table))
+                            .thenCompose(served -> gate.pass(
+                                    () -> probes.reads.apply(it.source).thenApply(read -> true)))
+                            .thenCompose(read -> catalog.settle(table))
                             .thenCompose(facts -> {
                                 notice(facts);
                                 it.deadSinceNanos = it.failedLooks == 0 ? nanos : it.deadSinceNanos;
@@ -155,7 +168,11 @@ public final class DeadMirrors {
     }
 
     private CompletableFuture<Boolean> answers(long group) {
-        return gate.pass(() -> probes.answers.apply(group).handle((answer, failure) -> {
+        return passes(() -> probes.answers.apply(group));
+    }
+
+    private CompletableFuture<Boolean> passes(Supplier<CompletableFuture<?>> probe) {
+        return gate.pass(() -> probe.get().handle((answer, failure) -> {
             if (failure != null) {
                 Bugs.reportIfBug(failure);
             }

@@ -24,6 +24,9 @@ public interface StepWork {
     /** Fails unless the replicas that this site uses serve every shard of the target. */
     CompletableFuture<Void> requireServed(MoveTask task, Storage target);
 
+    /** Just before the other copies are sealed, which then happens in all sites at once. Fails unless every site can read all of the target. */
+    CompletableFuture<Void> beforePurge(MoveTask task);
+
     /** A held move may have waited for days, and a promotion can be cancelled only while its target answers. */
     CompletableFuture<Void> beforePromotion(MoveTask task);
 

@@ -41,6 +41,8 @@ public enum Event {
     OLD_FOLDER_KEPT,
     /** A replica cannot read its bucket, or an object there is missing or damaged. */
     ARCHIVE_UNREADABLE,
+    /** A replica has written the rows of such an object anew, from another copy. */
+    OBJECT_MENDED,
     /** Those of an archive's purged shard. */
     OBJECTS_DELETED,
     /** No process knows the claim of the bucket that is the subject, so nothing is deleted there. */

@@ -19,6 +19,7 @@ public final class RarePaths {
             Event.LEVEL_RAISED,
             Event.OLD_FOLDER_KEPT,
             Event.ARCHIVE_UNREADABLE,
+            Event.OBJECT_MENDED,
             Event.OBJECTS_DELETED,
             // No story has a bucket. ClonedClusterTest demands it.
             Event.BUCKET_UNCLAIMED,

@@ -5,6 +5,7 @@ import dev.decant.sim.machine.EventQueue;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.SeededRandom;
 import dev.decant.store.archive.ArchiveNames;
+import dev.decant.store.archive.Block;
 import dev.decant.store.archive.BlockReader;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.Bucket;
@@ -48,6 +49,9 @@ public final class SimulatedBucket {
     private final Set<String> hidden = new TreeSet<>();
     private final Set<String> frozen = new TreeSet<>();
     private final Set<String> failing = new TreeSet<>();
+
+    /** What was in the objects that are gone for good. */
+    private final Map<String, byte[]> destroyed = new TreeMap<>();
 
     /** What calls reach in place of the bucket. */
     private @Nullable NavigableMap<String, byte[]> standIn;
@@ -201,6 +205,17 @@ public final class SimulatedBucket {
         objects.remove(name);
     }
 
+    /** Like {@link #lose}, but checkers still know an archive's rows, and so can tell whether Decant drops any by itself. */
+    public void destroy(String name) {
+        destroyed.put(name, bytesOf(name));
+        lose(name);
+    }
+
+    /** As an operator does from a copy of the bucket. */
+    public void putBack(String name) {
+        plant(name, Objects.requireNonNull(destroyed.get(name)));
+    }
+
     /** Flips one bit. */
     public void damage(String name) {
         spoiled.add(name);
@@ -267,15 +282,16 @@ public final class SimulatedBucket {
     DiskSnapshot withBlocks(DiskSnapshot disk) {
         BlockReader.Listener lenient = new BlockReader.Listener() {
             @Override
-            public void failed(Unavailable failure) {}
+            public void failed(Block block, Unavailable failure) {}
 
             @Override
             public boolean foundDeleted(String object) {
                 return true;
             }
         };
-        BlockReader.Source source = (name, offset, length) ->
-                () -> name.contains("/purged/") ? Optional.of(new byte[1]) : rangeOf(objects, name, offset, length);
+        BlockReader.Source source = (name, offset, length) -> () -> name.contains("/purged/")
+                ? Optional.of(new byte[1])
+                : rangeOf(objects.containsKey(name) ? objects : destroyed, name, offset, length);
         return ReplicaSnapshot.withBlocks(disk, new BlockReader(source, Buckets.NONE.compressor(), lenient));
     }
 
@@ -323,6 +339,9 @@ public final class SimulatedBucket {
         /** A simulated worker does not wait, so it takes no time. */
         @Override
         public Supplier<Optional<byte[]>> fetch(String name, long offset, int length) {
+            if (name.contains("/rows/")) {
+                Objects.requireNonNull(workers).expectRoomFor(length);
+            }
             Supplier<Optional<byte[]>> got = hidden.contains(name) ? Optional::empty : read(name, offset, length);
             boolean fails = isDown || random.chance(failures);
 

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 public final class SimulatedWorkers implements Workers {
     private static final long PROMPT_NANOS = 100_000;
     private static final long PACED_NANOS = 5_000_000;
+    private static final long ROOM_TO_READ_AHEAD = 2_000;
     private static final Duration HOLD_POLL = Duration.ofMillis(250);
 
     private final Backend backend;
@@ -30,6 +31,7 @@ public final class SimulatedWorkers implements Workers {
     private boolean isWorking;
     private final Queue<Integer> largest = new PriorityQueue<>();
     private long loadedBytes;
+    private long heldBytes;
 
     public SimulatedWorkers(Backend backend, Machine machine) {
         this.backend = backend;
@@ -92,6 +94,28 @@ public final class SimulatedWorkers implements Workers {
         }
     }
 
+    @Override
+    public void hold(long bytes) {
+        expectOffTheLoop();
+        heldBytes = Math.max(heldBytes, bytes);
+    }
+
+    /** The room is so short that some reads have to do without reading ahead. */
+    @Override
+    public boolean tryToHold(long bytes) {
+        if (bytes <= ROOM_TO_READ_AHEAD) {
+            hold(bytes);
+        }
+        return bytes <= heldBytes;
+    }
+
+    /** A real node has dozens of workers that wait for a bucket, and only this count keeps them within its heap. */
+    void expectRoomFor(int fetchedBytes) {
+        if (fetchedBytes > heldBytes) {
+            throw new IllegalStateException(machine + " fetches " + fetchedBytes + " bytes that it has not counted");
+        }
+    }
+
     /** Told of each row that the work at hand has looked up. Gives the bytes of all so far, but for the two largest. */
     long loaded(int bytes) {
         largest.add(bytes);
@@ -120,6 +144,7 @@ public final class SimulatedWorkers implements Workers {
         isWorking = true;
         largest.clear();
         loadedBytes = 0;
+        heldBytes = 0;
         try {
             T value = work.get();
             end = () -> result.complete(value);

@@ -11,17 +11,19 @@ import dev.decant.store.format.ShardState;
 import java.time.Duration;
 import java.util.List;
 
-/** Has an archive's bucket be slow, fail, land puts late and deny that it has objects. In the end no purged copy may have any left. */
+/** Has an archive's bucket be slow, fail, land puts late, deny that it has objects and lose them. In the end no purged copy may have any left. */
 final class ArchiveFaults {
     private final World world;
     private final SeededRandom random;
     private final SimulatedBucket bucket;
+    private final LostObjects lost;
     private boolean isOver;
 
     ArchiveFaults(World world) {
         this.world = world;
         this.random = world.random();
         this.bucket = world.nodes().bucket();
+        this.lost = new LostObjects(world);
     }
 
     void start() {
@@ -29,12 +31,25 @@ final class ArchiveFaults {
         if (random.chance(0.4)) {
             repeat(() -> bucket.setDown(random.chance(0.3)));
         }
+        if (random.chance(0.6)) {
+            repeat(this::loseSome);
+            // Most copies are purged within seconds of their fills, so the loss has to be aimed.
+            world.backend().onWrite(call -> {
+                if (!isOver && !call.steps().isEmpty() && random.chance(0.05)) {
+                    loseSome();
+                }
+            });
+        }
         if (random.chance(0.4)) {
             repeat(() -> {
                 bucket.showAll();
                 bucket.archived().stream().filter(any -> random.chance(0.3)).forEach(bucket::hide);
             });
         }
+    }
+
+    private void loseSome() {
+        bucket.archived().stream().filter(any -> random.chance(0.3)).forEach(lost::destroy);
     }
 
     private void repeat(Runnable action) {
@@ -48,6 +63,7 @@ final class ArchiveFaults {
 
     void stop() {
         isOver = true;
+        lost.putBackWhatStaysNeeded();
         bucket.showAll();
         bucket.setDown(false);
         bucket.setFaults(Duration.ofMillis(5), 0);

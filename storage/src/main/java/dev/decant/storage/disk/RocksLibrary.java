@@ -1,5 +1,6 @@
 package dev.decant.storage.disk;
 
+import dev.decant.os.QuickExit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import org.rocksdb.Env;
-import dev.decant.os.QuickExit;
 import org.rocksdb.RocksDB;
 import org.rocksdb.util.Environment;
 

@@ -1,7 +1,9 @@
 package dev.decant.store.archive;
 
 import dev.decant.store.format.Tag;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -26,6 +28,10 @@ public record Block(
         return new Id(object, offset);
     }
 
+    public boolean isSameAs(Block other) {
+        return id().equals(other.id());
+    }
+
     public boolean beginsAfter(byte[] key) {
         return Arrays.compareUnsigned(first, key) > 0;
     }
@@ -40,6 +46,23 @@ public record Block(
 
     boolean touches(Block other) {
         return object.equals(other.object) && (offset + bytes == other.offset || other.offset + other.bytes == offset);
+    }
+
+    /** Cuts them into runs that one fetch can bring: each lies side by side, and ends once it has so many bytes. */
+    static List<List<Block>> inRuns(List<Block> blocks, int mostBytes) {
+        List<List<Block>> runs = new ArrayList<>();
+        List<Block> run = new ArrayList<>();
+        long bytes = 0;
+        for (Block next : blocks) {
+            if (run.isEmpty() || bytes >= mostBytes || !run.get(run.size() - 1).touches(next)) {
+                run = new ArrayList<>();
+                runs.add(run);
+                bytes = 0;
+            }
+            run.add(next);
+            bytes += next.bytes;
+        }
+        return runs;
     }
 
     static int checksumOf(byte[] bytes, int from, int length) {

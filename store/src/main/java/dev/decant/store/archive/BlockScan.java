@@ -24,6 +24,7 @@ public final class BlockScan implements Iterator<BlockRows> {
     private final Queue<Supplier<List<BlockRows>>> fetches = new ArrayDeque<>();
     private final Queue<BlockRows> read = new ArrayDeque<>();
     private int window = FIRST_BYTES;
+    private long bytesOfLastWindow;
 
     public BlockScan(BlockReader reader, Iterator<Block> blocks) {
         this.reader = reader;
@@ -50,19 +51,17 @@ public final class BlockScan implements Iterator<BlockRows> {
     }
 
     private void beginWindow() {
-        List<Block> run = new ArrayList<>();
-        for (long bytes = 0; bytes < window && fetches.size() < MOST_FETCHES && blocks.hasNext(); ) {
-            Block next = blocks.next();
-            if (!run.isEmpty() && !run.get(run.size() - 1).touches(next)) {
-                fetches.add(reader.begin(run));
-                run = new ArrayList<>();
-            }
-            run.add(next);
-            bytes += next.plainBytes();
+        List<Block> next = new ArrayList<>();
+        long bytes = 0;
+        for (int runs = fetches.size(); bytes < window && runs < MOST_FETCHES && blocks.hasNext(); ) {
+            Block block = blocks.next();
+            runs += next.isEmpty() || !next.get(next.size() - 1).touches(block) ? 1 : 0;
+            next.add(block);
+            bytes += block.plainBytes();
         }
-        if (!run.isEmpty()) {
-            fetches.add(reader.begin(run));
-        }
+        reader.makeRoom(bytes + (fetches.isEmpty() ? 0 : bytesOfLastWindow));
+        Block.inRuns(next, Integer.MAX_VALUE).forEach(run -> fetches.add(reader.begin(run)));
+        bytesOfLastWindow = bytes;
         window = Math.min(MOST_BYTES, GROWTH * window);
     }
 }

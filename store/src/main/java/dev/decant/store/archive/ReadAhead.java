@@ -3,7 +3,6 @@ package dev.decant.store.archive;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,7 +17,7 @@ import java.util.function.Supplier;
 public final class ReadAhead {
     private static final int MOST_BLOCKS = 64;
     private static final int MOST_KEYS = 1024;
-    private static final int MOST_BYTES = 4 << 20;
+    private static final int MOST_BYTES = 2 << 20;
 
     private static final class Fetch {
         final Block block;
@@ -35,24 +34,34 @@ public final class ReadAhead {
 
     private final BlockReader reader;
     private final Function<byte[], Optional<Block>> blockOf;
-    private final Iterator<byte[]> coming;
+    private final List<byte[]> coming;
     private final Queue<Planned> planned = new ArrayDeque<>();
     private final Map<Block.Id, Fetch> fetches = new HashMap<>();
     private long bytes;
+    private int next;
 
     /** @param blockOf gives the block that would have a key */
     public ReadAhead(BlockReader reader, Function<byte[], Optional<Block>> blockOf, List<byte[]> coming) {
         this.reader = reader;
         this.blockOf = blockOf;
-        this.coming = coming.iterator();
+        this.coming = coming;
     }
 
     /** Any key may be asked for, but only the next of those that are coming is quick. */
     public Optional<byte[]> get(byte[] key) {
-        while (coming.hasNext() && planned.size() < MOST_KEYS && fetches.size() < MOST_BLOCKS && bytes < MOST_BYTES) {
-            byte[] next = coming.next();
-            planned.add(new Planned(next, blockOf.apply(next).map(this::use)));
+        while (next < coming.size()
+                && planned.size() < MOST_KEYS
+                && fetches.size() < MOST_BLOCKS
+                && bytes < MOST_BYTES) {
+            Optional<Block> block = blockOf.apply(coming.get(next));
+            if (!planned.isEmpty()
+                    && block.filter(it -> !reader.hasRoom(bytesWith(it))).isPresent()) {
+                break;
+            }
+            planned.add(new Planned(coming.get(next++), block.map(this::use)));
         }
+        // What was read ahead may be from an earlier piece of work, whose room has ended with it.
+        reader.makeRoom(bytes);
         Optional<Fetch> fetch = !planned.isEmpty() && Arrays.equals(planned.element().key, key)
                 ? planned.remove().fetch
                 : blockOf.apply(key).map(this::use);
@@ -60,7 +69,12 @@ public final class ReadAhead {
         return fetch.flatMap(it -> it.rows.get().get(0).get(key));
     }
 
+    private long bytesWith(Block block) {
+        return bytes + (fetches.containsKey(block.id()) ? 0 : block.plainBytes());
+    }
+
     private Fetch use(Block block) {
+        reader.makeRoom(bytesWith(block));
         Fetch fetch = fetches.computeIfAbsent(block.id(), first -> new Fetch(block, reader));
         bytes += fetch.keys++ == 0 ? block.plainBytes() : 0;
         return fetch;

@@ -34,6 +34,17 @@ public interface Workers {
         return pace.isPresent() ? paced(pace.get(), work) : now(work);
     }
 
+    /**
+     * For the work at hand, before it fetches from a bucket: from now until it ends, it has room for so many bytes in all. It blocks until
+     * there is that room, and may give up.
+     */
+    default void hold(long bytes) {}
+
+    /** The same for what it only reads ahead. It never waits, and says whether it has the room. */
+    default boolean tryToHold(long bytes) {
+        return true;
+    }
+
     /** So many of the rows that its disks count are a move's. They would else pass for clients' requests, and shrink the budget. */
     default void discount(int rows) {}
 

@@ -38,7 +38,9 @@ final class Poll<A> {
     private final Asker<A> ask;
     private final long askedAt;
     private int asked;
-    private boolean hasMetFullDisk;
+
+    /** Of the refusals, the one that a caller can act on. */
+    private Reason reason = Reason.OTHER;
 
     Poll(Polling shared, Group group, String site, List<Holder> holders, boolean isRepeatable, Asker<A> ask) {
         this.shared = shared;
@@ -136,7 +138,9 @@ final class Poll<A> {
                     failure == null
                             ? holder + " does not vote"
                             : String.valueOf(Async.cause(failure).getMessage()));
-            hasMetFullDisk |= failure != null && Reason.of(failure) == Reason.FULL;
+            if (failure != null && (Reason.of(failure) == Reason.FULL || Reason.of(failure) == Reason.BAD_OBJECT)) {
+                reason = Reason.of(failure);
+            }
             retries.afterRefusal(holder, failure);
         } else {
             if (answers.isEmpty()) {
@@ -170,10 +174,7 @@ final class Poll<A> {
                 : reasons.isEmpty() ? "a replica has started anew" : String.join("; ", new LinkedHashSet<>(reasons));
         String ring =
                 holders.isEmpty() ? "" : " of ring " + holders.get(0).node().ring();
-        end(new Unavailable(
-                hasMetFullDisk ? Reason.FULL : Reason.OTHER,
-                "a quorum" + ring + " in " + site + " (" + why + ")",
-                null));
+        end(new Unavailable(reason, "a quorum" + ring + " in " + site + " (" + why + ")", null));
     }
 
     private void end(Throwable failure) {

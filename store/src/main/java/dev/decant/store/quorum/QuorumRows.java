@@ -3,6 +3,7 @@ package dev.decant.store.quorum;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeyPage;
 import dev.decant.protocol.row.KeySpan;
@@ -91,17 +92,27 @@ public final class QuorumRows {
             CompletableFuture<Optional<Row>> read = readAlone(shard, keys.get(0));
             return key -> read;
         }
-        CompletableFuture<FoundByKey> found =
-                ask(shard, keys, limits.largeRowBytes()).thenApply(FoundByKey::new);
+        CompletableFuture<Optional<FoundByKey>> found = byKey(keys, ask(shard, keys, limits.largeRowBytes()));
         Map<Key, CompletableFuture<Optional<Row>>> byKey = new HashMap<>();
         return wanted -> byKey.computeIfAbsent(
                 wanted,
-                key -> found.thenCompose(all -> all.reaches(key)
-                        ? whole(
+                key -> found.thenCompose(answers -> answers.filter(all -> all.reaches(key))
+                        .map(all -> whole(
                                 shard,
                                 key,
-                                repair.reconcile(shard, List.of(key), all.about(key), limits.largeRowBytes()))
-                        : readAlone(shard, key)));
+                                repair.reconcile(shard, List.of(key), all.about(key), limits.largeRowBytes())))
+                        .orElseGet(() -> readAlone(shard, key))));
+    }
+
+    /** Empty if one of several keys lies in a bad object of an archive. Each is then asked for alone, so that it fails no other. */
+    private static CompletableFuture<Optional<FoundByKey>> byKey(
+            List<Key> keys, CompletableFuture<List<Answer<Found>>> asked) {
+        CompletableFuture<Optional<FoundByKey>> found = asked.thenApply(quorum -> Optional.of(new FoundByKey(quorum)));
+        return keys.size() == 1
+                ? found
+                : found.exceptionallyCompose(failure -> Unavailable.Reason.of(failure) == Unavailable.Reason.BAD_OBJECT
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : found);
     }
 
     private static List<Key> inOrder(List<Key> keys) {
@@ -157,11 +168,11 @@ public final class QuorumRows {
 
     private Function<Key, CompletableFuture<LatestVersion>> latestOfEach(Shard shard, List<Key> keys) {
         ReplicaCalls.Read read = new ReplicaCalls.Read(shard, inOrder(keys), true);
-        CompletableFuture<FoundByKey> found =
-                askFew(shard, keys.get(0).hash(), ReplicaCalls.READ, read, read).thenApply(FoundByKey::new);
-        return key -> found.thenCompose(all -> all.reaches(key)
-                ? CompletableFuture.completedFuture(all.latest(key))
-                : latestOfEach(shard, List.of(key)).apply(key));
+        CompletableFuture<Optional<FoundByKey>> found =
+                byKey(read.keys(), askFew(shard, keys.get(0).hash(), ReplicaCalls.READ, read, read));
+        return key -> found.thenCompose(answers -> answers.filter(all -> all.reaches(key))
+                .map(all -> CompletableFuture.completedFuture(all.latest(key)))
+                .orElseGet(() -> latestOfEach(shard, List.of(key)).apply(key)));
     }
 
     private Function<Row, CompletableFuture<Void>> writeEach(Shard shard, List<Row> rows) {

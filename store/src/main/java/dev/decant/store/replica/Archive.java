@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * What a replica of an archive does with its bucket. A fill's rows go there, and the disk keeps only the {@link Block}s that say where.
@@ -39,7 +40,7 @@ import java.util.function.Supplier;
  */
 public final class Archive {
     /** A piece takes the heap as rows, as blocks, and as the object that is read back. */
-    private static final int HEAP_FOR_A_BYTE = 3;
+    static final int HEAP_FOR_A_BYTE = 3;
 
     private static final int LEAST_BLOCKS_IN_A_FILE = 8;
 
@@ -64,6 +65,7 @@ public final class Archive {
     private final Loader loader;
     private final BlockReader reader;
     private final ArchiveNames names;
+    private final ObjectAudit audit;
 
     /** No two blocks may overlap, so the look for them and their writing go one piece at a time. */
     private final ConcurrencyLimiter referring = new ConcurrencyLimiter(() -> 1);
@@ -77,12 +79,21 @@ public final class Archive {
         this.reader = disk.reader();
         this.names = new ArchiveNames(
                 core.roster().cluster(), core.self().site(), core.state().group());
+        this.audit = new ObjectAudit(core, this, disk);
         disk.whenFoundDeleted(object -> names.shardOf(object).ifPresent(this::giveUp));
         handlers.on(BLOCKS, (site, ask) -> ownBlocks(ask).thenApply(Blocks::new));
     }
 
     public ArchiveNames names() {
         return names;
+    }
+
+    public ObjectAudit audit() {
+        return audit;
+    }
+
+    public ObjectRewriter rewriter() {
+        return new ObjectRewriter(core, this, audit);
     }
 
     public Bucket bucket() {
@@ -201,33 +212,74 @@ public final class Archive {
     private CompletableFuture<Void> upload(Shard shard, ObjectBuilder.Built object) {
         Bucket bucket = bucket();
         Supplier<CompletableFuture<Boolean>> isThere = () -> core.workers().now(() -> isWhole(bucket, object));
-        return isThere.get().thenCompose(wasThere -> {
-            if (wasThere || isSealed(shard) || !core.isOpen()) {
-                return Async.done();
-            }
-            uploading.add(shard);
-            return bucket.put(object.name(), object.bytes())
-                    .whenComplete((put, failure) -> uploading.remove(shard))
-                    .thenCompose(put -> isThere.get())
-                    .thenAccept(isWhole -> {
-                        if (!isWhole) {
-                            throw new Unavailable(
-                                    "the bucket does not give back the object " + object.name() + " as it was put");
-                        }
-                    });
-        });
+        return (audit.keepsFailing(object.name()) ? CompletableFuture.completedFuture(false) : isThere.get())
+                .thenCompose(wasThere -> {
+                    if (wasThere || isSealed(shard) || !core.isOpen()) {
+                        return Async.done();
+                    }
+                    uploading.add(shard);
+                    return bucket.put(object.name(), object.bytes())
+                            .whenComplete((put, failure) -> uploading.remove(shard))
+                            .thenCompose(put -> isThere.get())
+                            .thenAccept(isWhole -> {
+                                if (!isWhole) {
+                                    throw new Unavailable("the bucket does not give back the object " + object.name()
+                                            + " as it was put");
+                                }
+                            });
+                });
     }
 
-    /** It blocks. */
-    private static boolean isWhole(Bucket bucket, ObjectBuilder.Built object) {
+    /** In parts, as a fetch has only a client's patience. It blocks. */
+    private boolean isWhole(Bucket bucket, ObjectBuilder.Built object) {
+        byte[] bytes = object.bytes();
+        int part = core.limits().pageBytes();
+        core.workers().hold(Math.min(part, bytes.length));
         try {
-            return bucket.fetch(object.name(), 0, object.bytes().length)
-                    .get()
-                    .filter(it -> Arrays.equals(it, object.bytes()))
-                    .isPresent();
+            return IntStream.iterate(0, from -> from < bytes.length, from -> from + part)
+                    .allMatch(from -> {
+                        int to = Math.min(bytes.length, from + part);
+                        return bucket.fetch(object.name(), from, to - from)
+                                .get()
+                                .filter(it -> Arrays.equals(it, 0, it.length, bytes, from, to))
+                                .isPresent();
+                    });
         } catch (DamagedObject frozen) {
             return false;
         }
+    }
+
+    /** In one write, so that no moment shows a key without its row. The object's blocks lie within the old ones. */
+    CompletableFuture<Void> replace(Shard shard, List<Block> old, Optional<ObjectBuilder.Built> object) {
+        List<Disk.Entry> entries =
+                entriesOf(object.map(ObjectBuilder.Built::blocks).orElse(List.of()));
+        return object.map(it -> upload(shard, it))
+                .orElseGet(Async::done)
+                .thenCompose(uploaded -> referring.pass(() -> core.read(snapshot -> {
+                            BlockIndex index = BlockIndex.of(snapshot.raw());
+                            return old.stream()
+                                    .allMatch(it -> index.around(it.last())
+                                            .filter(it::isSameAs)
+                                            .isPresent());
+                        })
+                        .thenCompose(areUnchanged -> {
+                            if (!areUnchanged) {
+                                throw new Unavailable(
+                                        "another mending of " + old.get(0).object() + " has come between");
+                            }
+                            return core.queue().submit(WriteQueue.Kind.FILL, List.of(), 0, commit -> {
+                                commit.requireUnsealed(shard);
+                                commit.dropBlocks(old);
+                                commit.refer(shard, entries);
+                            });
+                        })));
+    }
+
+    private static List<Disk.Entry> entriesOf(List<Block> blocks) {
+        return blocks.stream()
+                .map(it -> new Disk.Entry(Layout.blockKey(it.last()), Tagged.encode(it)))
+                .sorted(Comparator.comparing(Disk.Entry::key, Arrays::compareUnsigned))
+                .toList();
     }
 
     /** Says whether it has. */
@@ -245,10 +297,7 @@ public final class Archive {
 
     /** Many go in a file, where their object's name takes no room. The write-ahead log would keep them at five times the size. */
     private CompletableFuture<Void> write(Shard shard, List<Block> blocks) {
-        List<Disk.Entry> entries = blocks.stream()
-                .map(it -> new Disk.Entry(Layout.blockKey(it.last()), Tagged.encode(it)))
-                .sorted(Comparator.comparing(Disk.Entry::key, Arrays::compareUnsigned))
-                .toList();
+        List<Disk.Entry> entries = entriesOf(blocks);
         if (entries.size() < LEAST_BLOCKS_IN_A_FILE) {
             return core.queue().submit(WriteQueue.Kind.FILL, List.of(), 0, commit -> commit.refer(shard, entries));
         }

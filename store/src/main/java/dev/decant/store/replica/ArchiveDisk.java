@@ -4,12 +4,14 @@ import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
+import dev.decant.store.archive.Block;
 import dev.decant.store.archive.BlockReader;
 import dev.decant.store.port.Buckets;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskBatch;
 import dev.decant.store.port.DiskSnapshot;
 import dev.decant.store.port.FileImages;
+import dev.decant.store.port.Workers;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +19,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The disk of an {@link Archive}'s replica. Reads show the rows of its blocks too, and whatever ends a range of rows ends its blocks. */
 final class ArchiveDisk implements Disk, BlockReader.Listener {
@@ -27,6 +31,7 @@ final class ArchiveDisk implements Disk, BlockReader.Listener {
     private final ReplicaContext context;
     private final BlockReader reader;
     private Consumer<String> onDeleted = object -> {};
+    private BiConsumer<Block, Unavailable> onFailed = (block, failure) -> {};
     private long quietUntil;
 
     ArchiveDisk(Disk disk, ReplicaContext context) {
@@ -35,10 +40,24 @@ final class ArchiveDisk implements Disk, BlockReader.Listener {
         this.quietUntil = context.ports().loop().nanos();
         Buckets buckets = context.ports().buckets();
         String bucket = context.roster().group().bucket();
-        this.reader = new BlockReader(
-                (name, offset, length) -> buckets.named(bucket).fetch(name, offset, length),
-                buckets.compressor(),
-                this);
+        Workers workers = context.ports().workers();
+        BlockReader.Source source = new BlockReader.Source() {
+            @Override
+            public Supplier<Optional<byte[]>> fetch(String name, long offset, int length) {
+                return buckets.named(bucket).fetch(name, offset, length);
+            }
+
+            @Override
+            public void hold(long bytes) {
+                workers.hold(bytes);
+            }
+
+            @Override
+            public boolean tryToHold(long bytes) {
+                return workers.tryToHold(bytes);
+            }
+        };
+        this.reader = new BlockReader(source, buckets.compressor(), this);
     }
 
     BlockReader reader() {
@@ -49,8 +68,8 @@ final class ArchiveDisk implements Disk, BlockReader.Listener {
     BlockReader readerOfRemains() {
         return reader.telling(new BlockReader.Listener() {
             @Override
-            public void failed(Unavailable failure) {
-                ArchiveDisk.this.failed(failure);
+            public void failed(Block block, Unavailable failure) {
+                ArchiveDisk.this.failed(block, failure);
             }
 
             @Override
@@ -64,10 +83,15 @@ final class ArchiveDisk implements Disk, BlockReader.Listener {
         onDeleted = listener;
     }
 
+    void whenAReadFails(BiConsumer<Block, Unavailable> listener) {
+        onFailed = listener;
+    }
+
     @Override
-    public void failed(Unavailable failure) {
+    public void failed(Block block, Unavailable failure) {
         ProtocolLoop loop = context.ports().loop();
         loop.execute(() -> {
+            onFailed.accept(block, failure);
             if (loop.nanos() - quietUntil >= 0) {
                 quietUntil = loop.nanos() + BETWEEN_EVENTS.toNanos();
                 context.ports()

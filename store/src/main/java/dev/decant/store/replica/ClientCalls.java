@@ -201,6 +201,8 @@ final class ClientCalls {
     private CompletableFuture<Found> scan(ReplicaCalls.Scan scan) {
         requireHere(core.state().shard(scan.shard()), scan.evenIfUnfilled());
         int pageBytes = core.limits().pageBytes();
+        // An archive fetches a head with its whole row.
+        boolean loadsRows = !scan.headsOnly() || core.disk().archive().isPresent();
         return core.reader().atOneMoment(view -> {
             List<Row> rows = new ArrayList<>();
             List<RowHead> heads = new ArrayList<>();
@@ -213,7 +215,7 @@ final class ClientCalls {
                     return false;
                 }
                 last[0] = key;
-                bytes[0] += Rows.weight(key) + (scan.headsOnly() ? 0 : Layout.rowBytes(value));
+                bytes[0] += Rows.weight(key) + (loadsRows ? Layout.rowBytes(value) : 0);
                 return scan.headsOnly()
                         ? heads.add(Layout.head(key, value))
                         : rows.add(view.row(scan.shard(), key, value));

@@ -5,6 +5,7 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
+import dev.decant.store.archive.Block;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Provenance;
@@ -130,6 +131,11 @@ final class Commit {
             know(shard);
             blocks.forEach(it -> batch.put(Column.ROWS, it.key(), it.value()));
         }
+    }
+
+    /** Only beside those that replace them. */
+    void dropBlocks(List<Block> blocks) {
+        blocks.forEach(it -> batch.delete(Column.ROWS, Layout.blockKey(it.last())));
     }
 
     /** Of a sealed shard. */

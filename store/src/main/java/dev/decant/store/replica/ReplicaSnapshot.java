@@ -88,6 +88,11 @@ public interface ReplicaSnapshot extends AutoCloseable {
 
     Optional<Row> get(Shard shard, Key key);
 
+    /** See {@link Disk#local}. Closing either closes both. */
+    default ReplicaSnapshot local() {
+        return this;
+    }
+
     /** The same, for one thread at a time that is about to get these keys, in this order. In an archive each would else wait for the bucket. */
     default ReplicaSnapshot expecting(Shard shard, Collection<Key> keys) {
         return this;

@@ -110,6 +110,7 @@ final class Run implements LocalReplica {
         trimmer.start();
         oldRecords.start();
         backstop.start();
+        archive.ifPresent(it -> it.audit().patrol());
         if (vote.isVoting()) {
             fills.copyAfterAKill();
         }

@@ -57,8 +57,8 @@ final class Snapshot implements ReplicaSnapshot, LogView {
         records = same.records;
     }
 
-    /** See {@link Disk#local}. */
-    Snapshot local() {
+    @Override
+    public Snapshot local() {
         return new Snapshot(this, rows.local());
     }
 

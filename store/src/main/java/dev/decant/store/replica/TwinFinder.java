@@ -65,9 +65,9 @@ final class TwinFinder {
                 passed, open.values().stream().flatMap(List::stream).toList());
     }
 
-    /** A row that a fill brought has no entry here, so no feed has learnt of it from this log. */
+    /** A row that a fill brought has no entry here, so no feed has learnt of it from this log. Nor is an archive's bucket asked. */
     private boolean hasLogged(RowHead head) {
-        Optional<StoredRow> found = snapshot.rows().get(ask.shard(), head.key());
+        Optional<StoredRow> found = snapshot.rows().local().get(ask.shard(), head.key());
         roomForLargeRows -= found.map(it -> it.row().cell().length)
                 .filter(bytes -> bytes >= largeBytes)
                 .orElse(0);

@@ -77,7 +77,8 @@ final class Eraser {
                         copies.stream()
                                 .map(it -> TransferCalls.Held.of(it, run.lastLogged(it.shard())))
                                 .toList(),
-                        false));
+                        false,
+                        List.of()));
     }
 
     private CompletableFuture<Outcome> countMarkers(Erasure ask, BooleanSupplier wanted) {

@@ -46,6 +46,7 @@ final class Handover {
     private final long doubtedUpTo;
 
     private @Nullable CompletableFuture<LateRows.Judge> judge;
+    private boolean keeperHasFill;
     private boolean hasWithheld;
     private boolean hasWithheldADocument;
     private LogVector keeperHad = LogVector.EMPTY;
@@ -88,8 +89,12 @@ final class Handover {
         return outcome;
     }
 
-    /** Compares in full if the log does not reach back so far. */
+    /**
+     * For a keeper that has all of the fill. Rows merge, so what an archive has on its disk will do, and neither an outage nor a lost
+     * object keeps a table from leaving it. Compares in full if the log does not reach back so far.
+     */
     CompletableFuture<Void> loggedBeyond(LogVector since) {
+        keeperHasFill = true;
         var walk = new Object() {
             Optional<LogVector> next = Optional.of(since);
             boolean isTrimmed;
@@ -122,7 +127,7 @@ final class Handover {
     private CompletableFuture<Void> writeKeys(List<Key> keys, RowRoom.Share room) {
         List<Key> wanted =
                 keys.stream().filter(key -> range.contains(key.hash())).toList();
-        ReplicaSnapshot ahead = snapshot.expecting(carry.from(), wanted);
+        ReplicaSnapshot written = snapshot.local();
         Iterator<Key> rest = wanted.iterator();
         return Async.repeatWhile(
                 rest::hasNext,
@@ -130,7 +135,8 @@ final class Handover {
                             List<Row> rows = new ArrayList<>();
                             for (long bytes = 0;
                                     rest.hasNext() && bytes < bench.limits().pageBytes(); ) {
-                                Optional<Row> row = ahead.get(carry.from(), rest.next());
+                                Optional<Row> row =
+                                        written.get(carry.from(), rest.next()).map(this::unlessOverruled);
                                 row.filter(it -> !settled.has(it)).ifPresent(rows::add);
                                 bytes += row.map(Pages::weightOf).orElse(0L);
                             }
@@ -145,6 +151,16 @@ final class Handover {
                             }
                             return writeLogged(rows);
                         }));
+    }
+
+    /** The keeper may have collected a marker that lies in the bucket, and that hides this row of the disk. It blocks. */
+    private Row unlessOverruled(Row written) {
+        return bench.run().archive().isPresent()
+                        && carry.sieve()
+                                .filter(it -> written.isRootedUpTo(it.floor()))
+                                .isPresent()
+                ? snapshot.get(carry.from(), written.key()).orElse(written)
+                : written;
     }
 
     private static long weightOf(List<Row> rows) {
@@ -184,8 +200,17 @@ final class Handover {
     }
 
     private KeyPage page(KeySpan span) {
-        KeyPage page = Pages.page(snapshot, carry.from(), span, bench.limits().pageBytes());
-        return new KeyPage(page.rows().stream().filter(it -> !settled.has(it)).toList(), page.end());
+        KeyPage page = Pages.page(
+                keeperHasFill ? snapshot.local() : snapshot,
+                carry.from(),
+                span,
+                bench.limits().pageBytes());
+        return new KeyPage(
+                page.rows().stream()
+                        .map(it -> keeperHasFill ? unlessOverruled(it) : it)
+                        .filter(it -> !settled.has(it))
+                        .toList(),
+                page.end());
     }
 
     private boolean mayBeDeleted(Row row, List<Map<Key, RowHead>> held) {

@@ -474,10 +474,12 @@ public final class TransferCalls {
         }
     }
 
+    /** @param damage of an archive, from format level 7 */
     public record Inventory(
             @Tag(1) LogVector vector,
             @Tag(2) List<Held> shards,
-            @Tag(3) boolean hasMore) {}
+            @Tag(3) boolean hasMore,
+            @Tag(64) List<ArchiveCalls.Damage> damage) {}
 
     /** Before compression, in the order of the shards. */
     public record Sizes(@Tag(1) List<Long> bytes) {}

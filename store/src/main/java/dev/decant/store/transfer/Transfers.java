@@ -103,6 +103,8 @@ public final class Transfers implements ShardCopier {
         ErrandDesk desk = new ErrandDesk(run, ports.loop(), limits);
         Optional<ObjectSweeper> sweeper = run.archive().map(it -> new ObjectSweeper(bench, it, salvage, nodes));
         new Eraser(bench, salvage, sweeper).serve(desk);
+        ObjectMender mender = new ObjectMender(bench, receiver);
+        mender.serve(desk);
         desk.on(TransferCalls.SEND, new SentChunks(sender::send)::send);
         desk.on(TransferCalls.LOAD, (load, wanted) -> receiver.load(load));
         desk.on(TransferCalls.VERIFY, receiver::verify);
@@ -161,7 +163,7 @@ public final class Transfers implements ShardCopier {
                         run.vector(), ask.shards().stream().map(run::shard).toList()));
         handlers.on(
                 TransferCalls.SIZES, (site, ask) -> run.sizesOf(ask.shards()).thenApply(TransferCalls.Sizes::new));
-        answer(handlers, TransferCalls.INVENTORY, ask -> inventory(run, salvage.unclaimed(), ask));
+        answer(handlers, TransferCalls.INVENTORY, ask -> inventory(run, salvage.unclaimed(), mender.damage(), ask));
         salvage.start();
         sweeper.ifPresent(ObjectSweeper::start);
     }
@@ -239,7 +241,8 @@ public final class Transfers implements ShardCopier {
         handlers.on(call, (site, request) -> CompletableFuture.completedFuture(atOnce.apply(request)));
     }
 
-    private Inventory inventory(LocalReplica run, Set<Shard> unclaimed, AskInventory ask) {
+    private Inventory inventory(
+            LocalReplica run, Set<Shard> unclaimed, List<ArchiveCalls.Damage> damage, AskInventory ask) {
         boolean isSameRun = ask.run() == run.voice().run();
         // It refuses if one of their records has left the memory, as the list would then lack that shard.
         unclaimed.forEach(run::shard);
@@ -252,7 +255,7 @@ public final class Transfers implements ShardCopier {
                 .limit(limits.inventoryShards())
                 .map(it -> Held.of(it, run.lastLogged(it.shard())))
                 .toList();
-        return new Inventory(run.vector(), held, held.size() == limits.inventoryShards());
+        return new Inventory(run.vector(), held, held.size() == limits.inventoryShards(), damage);
     }
 
     private Usage usageOf(List<Long> groups) {

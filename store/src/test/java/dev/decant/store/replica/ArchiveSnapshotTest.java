@@ -8,16 +8,23 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.row.Version;
 import dev.decant.store.archive.ArchiveNames;
 import dev.decant.store.archive.Block;
 import dev.decant.store.archive.BlockReader;
 import dev.decant.store.archive.ObjectBuilder;
+import dev.decant.store.call.LogCalls;
+import dev.decant.store.format.Lineage;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.port.Buckets;
 import dev.decant.store.port.Digests;
 import dev.decant.store.port.Disk;
+import dev.decant.store.port.StoreLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -121,7 +128,7 @@ class ArchiveSnapshotTest {
         }
 
         @Override
-        public void failed(Unavailable failure) {
+        public void failed(Block block, Unavailable failure) {
             failures++;
         }
 
@@ -229,5 +236,20 @@ class ArchiveSnapshotTest {
                         "archive/0000000000000007/east/00000000010000/rows/" + shard + "/" + Digests.of(built.bytes()));
         assertThat(ArchiveNames.tombstoneOf(built.name()))
                 .isEqualTo("archive/0000000000000007/east/00000000010000/purged/" + shard);
+    }
+
+    /** A block may hide any number of large rows of the disk, which would all be loaded and none counted. */
+    @Property(tries = 10)
+    void aFeedsTwinsAreSoughtOnTheDiskAlone(@ForAll long seed) {
+        Archived it = new Archived(seed);
+        ShardRecord filled = new ShardRecord(SHARD, ShardState.FILLED, "t", Lineage.NONE, LogVector.EMPTY);
+        it.disk.column(Disk.Column.STATE).put(Layout.recordKey(SHARD), Tagged.encode(filled));
+        Snapshot snapshot =
+                (Snapshot) ReplicaSnapshot.of(TestGroup.ID, new ArchiveSnapshot(it.disk.snapshot(), it.reader));
+        List<RowHead> heads = it.expected.values().stream().map(Row::head).toList();
+
+        new TwinFinder(snapshot, new LogCalls.AskTwins(SHARD, LogVector.EMPTY, heads), StoreLimits.STANDARD).find();
+
+        assertThat(it.fetches).isZero();
     }
 }

@@ -128,7 +128,10 @@ public final class ArchiveUnderFaults {
         archived.audit();
     }
 
-    /** The other sites go on writing the keys of that object, and a repair ends only once this one has all of their writes. */
+    /**
+     * The other sites go on writing the keys of that object. It stays bad while this site has no mover. Nobody puts it back, and a repair
+     * ends only once it is mended, and this site has all of their writes.
+     */
     private void spoilAnObject(String storage) {
         Map.Entry<String, Long> largest =
                 Collections.max(objectsOf(storage, site).entrySet(), Map.Entry.comparingByValue());
@@ -137,18 +140,16 @@ public final class ArchiveUnderFaults {
                 .get(name, 0, largest.getValue().intValue())
                 .join()
                 .orElseThrow();
-        try {
-            objects.bucket().delete(name).join();
-            expectScanFails(name + " is missing");
-            run.pass(3, 20);
-            archived.repair();
-            byte[] changed = bytes.clone();
-            changed[changed.length / 2] ^= 1;
-            objects.bucket().put(name, changed).join();
-            expectScanFails(name + " is damaged");
-        } finally {
-            objects.bucket().put(name, bytes).join();
-        }
+        List<ClusterProcess> movers = run.cluster().processes(Role.MOVER, site);
+        movers.forEach(run.faultCluster()::kill);
+        objects.bucket().delete(name).join();
+        expectScanFails(name + " is missing");
+        run.pass(3, 20);
+        bytes[bytes.length / 2] ^= 1;
+        objects.bucket().put(name, bytes).join();
+        expectScanFails(name + " is damaged");
+        run.faultCluster().revive(movers);
+        archived.repair();
         archived.audit();
     }
 
