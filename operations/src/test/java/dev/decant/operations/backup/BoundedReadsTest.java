@@ -163,7 +163,10 @@ class BoundedReadsTest {
         ChainManifest.Size none = ChainManifest.Size.NOTHING;
         PointManifest.Entry table = entry(
                 "t",
-                shelf.put("", new ChainManifest(List.of(new ChainManifest.Part(Lineage.NONE, files)), none, none))
+                shelf.put(
+                                "",
+                                new ChainManifest(
+                                        List.of(ChainManifest.Part.of(Lineage.NONE, files, Lineage.NONE)), none, none))
                         .join()
                         .name());
         JobRoom room = new JobRoom(buckets);
