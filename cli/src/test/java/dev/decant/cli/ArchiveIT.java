@@ -96,6 +96,8 @@ class ArchiveIT {
                     .isEqualTo(contents(cluster, "old"))
                     .hasSize(299);
 
+            Run.on(cluster, "bucket claim none --yes").exits(REFUSED);
+            Run.on(cluster, "bucket claim main --yes").exits(OK);
             Run.on(cluster, "table delete old --retain 0s --yes").exits(OK);
             await().atMost(Duration.ofMinutes(2))
                     .until(() -> objects.archivedIn(SITE).isEmpty());
