@@ -38,11 +38,17 @@ class RightBucketTest {
     private static final int KEYS = 20;
     private static final Duration LONG = Duration.ofMinutes(2);
 
-    private final World world = new World(1, List.of("east"), SimulatedStore.Shape.of(3, StoreLimits.STANDARD));
-    private final SimulatedBucket bucket = world.nodes().bucket();
+    private World world;
+    private SimulatedBucket bucket;
     private Deployment deployment;
 
     private void found(boolean atLevel6) {
+        found(atLevel6, List.of("east"));
+    }
+
+    private void found(boolean atLevel6, List<String> sites) {
+        world = new World(1, sites, SimulatedStore.Shape.of(3, StoreLimits.STANDARD));
+        bucket = world.nodes().bucket();
         world.nodes().archiveCold();
         if (atLevel6) {
             world.nodes().foundAs(new Release("0.7.0", FormatLevel.V6.code()));
@@ -164,6 +170,23 @@ class RightBucketTest {
         ask(role -> role.buckets().claim("main", true));
         assertThat(inBucket(it -> it.get("a", 0, 1)).isEmpty()).isTrue();
         inBucket(it -> it.delete("a"));
+    }
+
+    @Test
+    void aSiteThatHasPutNothingGoesByAnothersLabel() {
+        found(false, List.of("east", "west"));
+        inBucket(it -> it.put("a", new byte[1]));
+        world.runFor(Duration.ofSeconds(5));
+        bucket.unmount();
+        SimulatedProcess<ServerRole> west = deployment.serversOf(1).get(0);
+        Bucket seen = west.role().buckets().guarded().named(SimulatedBucket.NAME);
+
+        assertThatThrownBy(() -> world.await(west.ask(role -> seen.get("a", 0, 1))))
+                .hasMessageContaining("Is it mounted");
+        assertThatThrownBy(() -> world.await(west.ask(role -> seen.put("b", new byte[1]))))
+                .hasMessageContaining("Is it mounted");
+        bucket.mount();
+        world.await(west.ask(role -> seen.put("b", new byte[1])));
     }
 
     @Test

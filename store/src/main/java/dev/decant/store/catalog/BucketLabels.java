@@ -2,6 +2,7 @@ package dev.decant.store.catalog;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.MetadataPartition;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Before its first put a site records a <em>label</em> that the bucket has. From then on a bucket that does not list all of the site's
  * labels is another one, such as an empty mount point. Racing processes may record several, so if each has a folder of its own, they do
- * not all get on.
+ * not all get on. Until it has one, a site goes by another site's label, as all must reach the same store.
  *
  * <p>A cluster that finds no trace of itself in the bucket also puts one of its {@link Claims} there. Otherwise only an operator does.
  *
@@ -62,6 +63,9 @@ final class BucketLabels {
     /** Null until the catalog has been read. Any thread may read it. */
     private volatile @Nullable List<String> recorded;
 
+    /** A label of any site. */
+    private Optional<String> anyRecorded = Optional.empty();
+
     /** The last listing, if it had all labels. */
     private @Nullable Listed right;
 
@@ -73,7 +77,7 @@ final class BucketLabels {
         this.store = store;
         this.reads = new SharedRounds<>(Integer.MAX_VALUE, (key, all) -> readCatalog());
         this.looks = new SharedRounds<>(Integer.MAX_VALUE, (key, all) -> look());
-        this.labellings = new SharedRounds<>(Integer.MAX_VALUE, (key, all) -> labelUnlessDone());
+        this.labellings = new SharedRounds<>(Integer.MAX_VALUE, (key, all) -> labelUnlessDone(false));
         this.askings = new SharedRounds<>(
                 Integer.MAX_VALUE, (key, all) -> store.claims().askAround().thenApply(asked -> key));
     }
@@ -93,20 +97,28 @@ final class BucketLabels {
     }
 
     private CompletableFuture<List<String>> readCatalog() {
-        return store.metadata().read(RECORDED, rowPrefix(), PAGE_LINES).thenApply(rows -> {
-            List<String> labels = rows.stream()
+        return MetadataReads.all(store.metadata()::read, RECORDED, PAGE_LINES).thenApply(rows -> {
+            List<String> ofBucket = rows.stream()
                     .map(MetadataRow::key)
-                    .filter(it -> it.startsWith(rowPrefix()))
-                    .map(it -> it.substring(rowPrefix().length()))
+                    .filter(it -> it.startsWith(name + " "))
                     .toList();
+            List<String> labels = ofBucket.stream()
+                    .filter(it -> it.startsWith(rowPrefix()))
+                    .map(BucketLabels::labelIn)
+                    .toList();
+            anyRecorded = ofBucket.stream().findFirst().map(BucketLabels::labelIn);
             recorded = labels;
             return labels;
         });
     }
 
-    /** By a listing that begins after this call. A site without labels has nothing to go by, and may lack the right to list them. */
+    private static String labelIn(String row) {
+        return row.substring(row.lastIndexOf(' ') + 1);
+    }
+
+    /** By a listing that begins after this call. A cluster without labels has nothing to go by, and may lack the right to list them. */
     CompletableFuture<?> requireRight() {
-        return labels().thenCompose(labels -> labels.isEmpty() ? completedFuture(null) : looks.join(name, name));
+        return labels().thenCompose(read -> anyRecorded.isEmpty() ? completedFuture(null) : looks.join(name, name));
     }
 
     CompletableFuture<?> requireRightLately() {
@@ -129,17 +141,23 @@ final class BucketLabels {
     private CompletableFuture<Listed> look() {
         return labels().thenCompose(labels -> list().thenApply(listed -> {
             right = null;
-            labels.stream().filter(it -> !listed.names.contains(it)).findFirst().ifPresent(lacking -> {
-                throw notTheOne(lacking);
-            });
+            requireIn(listed, labels.isEmpty() ? anyRecorded.stream().toList() : labels);
             right = labels.isEmpty() ? null : listed;
             rightAt = store.loop().nanos();
             return listed;
         }));
     }
 
+    private void requireIn(Listed listed, List<String> labels) {
+        for (String label : labels) {
+            if (!listed.names.contains(label)) {
+                throw notTheOne(label);
+            }
+        }
+    }
+
     Unavailable notTheOne(String lackingLabel) {
-        return new Unavailable(("bucket %s is not the one that this site has been using, as it has no %s."
+        return new Unavailable(("bucket %s is not the one that this cluster has been using, as it has no %s."
                         + " Is it mounted, and does every process reach the same one?")
                 .formatted(name, lackingLabel));
     }
@@ -149,26 +167,31 @@ final class BucketLabels {
         return lastRead().filter(it -> !it.isEmpty()).isPresent() ? Async.done() : labellings.join(name, name);
     }
 
-    private CompletableFuture<Void> labelUnlessDone() {
+    private CompletableFuture<Void> labelUnlessDone(boolean takesAny) {
         return store.level()
                 .check(FormatLevel.V7)
                 .thenCompose(isReached -> !isReached
                         ? Async.done()
                         : labels().thenCompose(labels -> !labels.isEmpty()
                                 ? Async.done()
-                                : list().thenCompose(this::findOrPutLabel).thenCompose(this::record)));
+                                : list().thenCompose(it -> findOrPutLabel(it, takesAny)).thenCompose(this::record)));
     }
 
     /** The claim goes first. After a crash between the two, the label would else make this cluster look like a copy. */
-    private CompletableFuture<String> findOrPutLabel(Listed listed) {
+    private CompletableFuture<String> findOrPutLabel(Listed listed, boolean takesAny) {
         List<String> found = listed.ofKind(LABEL);
         if (!found.isEmpty()) {
             return completedFuture(found.get(0));
         }
         String label =
                 listed.folder + LABEL + HEX.toHexDigits(store.loop().random().nextLong());
-        return (listed.names.isEmpty() ? hasUnlabelledObjects() : completedFuture(true))
-                .thenCompose(isUsed -> isUsed ? completedFuture("") : putClaim(listed))
+        return hasUnlabelledObjects()
+                .thenCompose(has -> {
+                    if (!has && !takesAny) {
+                        requireIn(listed, anyRecorded.stream().toList());
+                    }
+                    return has || !listed.names.isEmpty() ? completedFuture("") : putClaim(listed);
+                })
                 .thenCompose(claimed -> bucket.put(label, new byte[1]))
                 .thenApply(put -> label);
     }
@@ -264,7 +287,7 @@ final class BucketLabels {
     CompletableFuture<Void> claim(boolean relabels) {
         return store.level()
                 .require(FormatLevel.V7, "a claim")
-                .thenCompose(reached -> label())
+                .thenCompose(reached -> labelUnlessDone(relabels))
                 .thenCompose(labelled -> reads.join(name, name))
                 .thenCompose(
                         labels -> Async.forEach(relabels ? labels : List.of(), 1, it -> bucket.put(it, new byte[1])))

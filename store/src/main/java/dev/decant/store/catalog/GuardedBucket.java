@@ -1,5 +1,6 @@
 package dev.decant.store.catalog;
 
+import java.time.Duration;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -15,6 +16,9 @@ import java.util.function.Supplier;
  * BucketLabels labels} before and after, and otherwise fail like an outage. A deletion also needs the bucket's claim.
  */
 record GuardedBucket(Bucket bucket, BucketLabels labels, OpenPuts puts, ProtocolLoop loop) implements Bucket {
+    /** During a put that takes so long, the bucket may have gone and come back. */
+    private static final Duration SLOW = Duration.ofSeconds(5);
+
     private <T> CompletableFuture<T> inRightBucket(Supplier<CompletableFuture<T>> call) {
         return labels.requireRightLately()
                 .thenCompose(before -> call.get())
@@ -23,8 +27,18 @@ record GuardedBucket(Bucket bucket, BucketLabels labels, OpenPuts puts, Protocol
 
     @Override
     public CompletableFuture<Void> put(String name, byte[] bytes) {
+        long began = loop.nanos();
         return labels.label()
-                .thenCompose(labelled -> inRightBucket(() -> puts.noting(name, () -> bucket.put(name, bytes))));
+                .thenCompose(labelled -> inRightBucket(() -> puts.noting(name, () -> bucket.put(name, bytes))))
+                .thenCompose(put -> loop.nanos() - began < SLOW.toNanos() ? Async.done() : requirePresent(name));
+    }
+
+    private CompletableFuture<Void> requirePresent(String name) {
+        return bucket.get(name, 0, 1).thenAccept(got -> {
+            if (got.isEmpty()) {
+                throw new Unavailable("the bucket has taken " + name + ", and does not have it");
+            }
+        });
     }
 
     /** Bytes prove themselves. An absence is asked for again, as the right bucket may have come back since the first answer. */
