@@ -38,6 +38,7 @@ public record WireCall(RequestHead head, Call<?, ?> kind, ByteBuffer encodedBody
             "call.BallotCalls",
             "call.BundleCalls",
             "call.DeadlineCalls",
+            "catalog.Claims",
             "catalog.Lines",
             "replica.PeerCalls",
             "transfer.ErasureCalls",

@@ -2,13 +2,13 @@ package dev.decant.store.catalog;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.SharedRounds;
 import dev.decant.store.format.Charter;
 import dev.decant.store.port.Bucket;
@@ -174,7 +174,8 @@ final class BucketLabels {
                         ? Async.done()
                         : labels().thenCompose(labels -> !labels.isEmpty()
                                 ? Async.done()
-                                : list().thenCompose(it -> findOrPutLabel(it, takesAny)).thenCompose(this::record)));
+                                : list().thenCompose(it -> findOrPutLabel(it, takesAny))
+                                        .thenCompose(this::record)));
     }
 
     /** The claim goes first. After a crash between the two, the label would else make this cluster look like a copy. */

@@ -1,11 +1,11 @@
 package dev.decant.store.catalog;
 
-import java.time.Duration;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.port.Bucket;
 import dev.decant.store.port.DamagedObject;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
