@@ -79,6 +79,13 @@ class BadObjectsTest {
         }
     };
 
+    private static final Limits FEW_PLACES = new Limits() {
+        @Override
+        public int movesAtOnce() {
+            return 1;
+        }
+    };
+
     enum Fault {
         LOST(SimulatedBucket::destroy),
         CHANGED(SimulatedBucket::damage),
@@ -104,7 +111,7 @@ class BadObjectsTest {
         bucket = world.nodes().bucket();
         world.nodes().archiveCold();
         world.found();
-        deployment = new Deployment(world, new Deployment.Shape(1, 1, ofSeconds(3), Limits.STANDARD, true)).ready();
+        deployment = new Deployment(world, new Deployment.Shape(1, 1, ofSeconds(3), FEW_PLACES, true)).ready();
         deployment.listen((machine, event, subject, detail) -> events.add(event));
         ask(0, role -> role.tables().create("t", "hot", 2, Optional.empty(), "test"));
         world.runFor(ofSeconds(10));
@@ -448,6 +455,62 @@ class BadObjectsTest {
     }
 
     @Test
+    void aMoveThatWaitsForALostObjectHoldsUpNoOther() {
+        deploy(1);
+        move("cold", ZERO);
+        List<String> ofFirst = objectsOfEast();
+        ask(0, role -> role.tables().create("other", "cold", 1, Optional.empty(), "test"));
+        ofFirst.forEach(bucket::destroy);
+        String waiting = begin("hot", 1, Order.Terms.retaining(ZERO));
+        world.runFor(ofSeconds(10));
+
+        MoveRequest out =
+                new MoveRequest(Optional.of("hot"), Optional.of(1), Order.Terms.retaining(ZERO), Optional.empty());
+        String next = ask(0, role -> role.moves().start(TableRef.named("other"), out, "test"))
+                .order()
+                .moveId();
+
+        await(
+                ofMinutes(3),
+                () -> ask(0, role -> role.moves().status("other", next)).step() == Step.PURGED);
+        ofFirst.forEach(bucket::putBack);
+        reach(waiting, Step.PURGED);
+    }
+
+    @Test
+    void anObjectThatIsLostDuringItsFillIsMended() {
+        deploy(1);
+        String move = begin("cold", 1, Order.Terms.retaining(ZERO));
+        while (objectsOfEast().size() < 2) {
+            world.runFor(Duration.ofMillis(1));
+        }
+        assertThat(status(move).step()).isEqualTo(Step.CREATED);
+
+        for (int look = 0; look < 100; look++) {
+            hitAll(Fault.LOST);
+            world.runFor(Duration.ofMillis(50));
+        }
+
+        reach(move, Step.PURGED);
+        expectAllDocuments();
+    }
+
+    @Test
+    void anObjectIsReadBackInParts() {
+        deploy(1);
+        bucket.failFetchesAbove(SMALL.pageBytes());
+
+        String move = begin("cold", 1, Order.Terms.retaining(ZERO));
+        world.runFor(ofSeconds(30));
+
+        Shard shard = Shard.of(status(move).order().target().orElseThrow(), 0);
+        assertThat(world.nodes().nodesOf("cold", 0).get(0).drive().folders())
+                .anySatisfy(
+                        it -> assertThat(it.image().rows(shard, shard.range())).isNotEmpty());
+        assertThat(bucket.bytesOf(objectsOfEast().get(0)).length).isGreaterThan(SMALL.pageBytes());
+    }
+
+    @Test
     void aLostObjectFailsNoKeyThatSharesACallWithIt() {
         deploy(1);
         move("cold", ZERO);
@@ -470,22 +533,25 @@ class BadObjectsTest {
                 .isEqualTo(alone.stream().map(it -> !it.equals(FAILS)).toList());
     }
 
-    /** The replica that gives only heads must not read on to the limit, and so does not meet the last object. */
+    /** The replica that gives only heads must not read on to the limit, and so does not meet the object of the seventh key. */
     @Test
     void aPageOfHeadsEndsByTheBytesThatWereFetched() {
         deploy(1);
-        IntStream.range(0, KEYS).forEach(it -> put(0, "k" + it, "\"" + "x".repeat(2_000) + "\""));
+        IntStream.range(0, KEYS).forEach(it -> put(0, "k" + it, "\"k" + it + ":" + "x".repeat(2_000) + "\""));
         world.runFor(ofSeconds(15));
         Storage storage = status(reach(begin("cold", 1, Order.Terms.retaining(ZERO)), Step.PURGED))
                 .order()
                 .target()
                 .orElseThrow();
-        String last =
-                documents.keySet().stream().max(Comparator.comparing(Key::of)).orElseThrow();
+        String seventh = documents.keySet().stream()
+                .sorted(Comparator.comparing(Key::of))
+                .skip(6)
+                .findFirst()
+                .orElseThrow();
         objectsOfEast().stream()
-                .filter(it -> new String(bucket.bytesOf(it), UTF_8).contains(last))
+                .filter(it -> new String(bucket.bytesOf(it), UTF_8).contains(seventh + ":"))
                 .forEach(bucket::destroy);
-        assertThat(get(last)).isEqualTo(FAILS);
+        assertThat(get(seventh)).isEqualTo(FAILS);
 
         for (SimulatedNode away : world.nodes().nodesOf("cold", 0)) {
             away.kill();

@@ -60,6 +60,7 @@ public final class SimulatedBucket {
     private Duration slowest = Duration.ofMillis(20);
     private double failures;
     private boolean isDown;
+    private int largestFetch = Integer.MAX_VALUE;
     private long puts;
     private boolean refusesDeletes;
 
@@ -78,6 +79,11 @@ public final class SimulatedBucket {
     public void setFaults(Duration slowestCall, double share) {
         slowest = slowestCall;
         failures = share;
+    }
+
+    /** Like a thin link, on which a larger fetch outlasts a client's patience. */
+    public void failFetchesAbove(int bytes) {
+        largestFetch = bytes;
     }
 
     public void setDown(boolean down) {
@@ -343,7 +349,7 @@ public final class SimulatedBucket {
                 Objects.requireNonNull(workers).expectRoomFor(length);
             }
             Supplier<Optional<byte[]>> got = hidden.contains(name) ? Optional::empty : read(name, offset, length);
-            boolean fails = isDown || random.chance(failures);
+            boolean fails = isDown || random.chance(failures) || length > largestFetch;
 
             return () -> {
                 Objects.requireNonNull(workers).expectOffTheLoop();

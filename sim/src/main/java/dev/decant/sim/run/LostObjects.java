@@ -11,6 +11,7 @@ import dev.decant.sim.check.Violation;
 import dev.decant.sim.nodes.DiskImage;
 import dev.decant.sim.nodes.SimulatedBucket;
 import dev.decant.sim.nodes.Trio;
+import dev.decant.store.format.Group;
 import dev.decant.store.port.Disk;
 import java.time.Duration;
 import java.util.HashMap;
@@ -60,7 +61,7 @@ final class LostObjects {
     }
 
     private boolean isNeeded(String object) {
-        return world.nodes().trios().all().stream()
+        return triosOf(object).stream()
                 .flatMap(it -> it.members().stream())
                 .flatMap(it -> Stream.concat(
                         Stream.of(it.folder().image()), it.node().drive().remainsOf(it.id())))
@@ -83,7 +84,7 @@ final class LostObjects {
     }
 
     private void expectMended(Order order, String object) {
-        for (Trio trio : world.nodes().trios().all()) {
+        for (Trio trio : triosOf(object)) {
             boolean countsOnIt = !trio.isBroken()
                     && !trio.hasOldDisk()
                     && !world.backend().isFenced(trio.site())
@@ -98,6 +99,13 @@ final class LostObjects {
                         object);
             }
         }
+    }
+
+    /** The catalog may name it too, in its note of the put. */
+    private List<Trio> triosOf(String object) {
+        return world.nodes().trios().all().stream()
+                .filter(it -> object.contains("/" + Group.nameOf(it.group()) + "/rows/"))
+                .toList();
     }
 
     private static boolean refersTo(DiskImage disk, String object) {
