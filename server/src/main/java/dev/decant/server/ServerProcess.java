@@ -250,7 +250,11 @@ public final class ServerProcess {
     /** The lease goes last, as the last requests need it. If storage is away it lapses by itself. */
     private CompletableFuture<Void> stop() {
         stopping = true;
-        return listener.drain(role == Role.SERVER ? components.config().notice() : Duration.ZERO)
+        // A mover has no clients to wait for.
+        CompletableFuture<Void> lastAnswer = role == Role.SERVER
+                ? listener.drain(components.config().notice(), HttpListener.IDLE_CONNECTIONS_STAY)
+                : listener.drain(Duration.ZERO, Duration.ZERO);
+        return lastAnswer
                 .thenCompose(drained -> Async.bestEffort(CompletableFuture.allOf(processRole.stop(), health.stop()))
                         .completeOnTimeout(null, GOODBYE_SECONDS, TimeUnit.SECONDS));
     }

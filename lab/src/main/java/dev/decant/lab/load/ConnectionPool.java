@@ -11,6 +11,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -47,6 +48,9 @@ final class ConnectionPool {
 
     /** Well before a server would close it, which could cross a request on its way. */
     private static final Duration KEPT_IDLE = Duration.ofSeconds(20);
+
+    /** No server closes a connection that it has answered so lately. */
+    private static final Duration TRUSTED_IDLE = Duration.ofMillis(500);
 
     private static final int CONNECT_MILLIS = 2_000;
 
@@ -108,12 +112,17 @@ final class ConnectionPool {
         }
     }
 
+    /** For a server that is stopping. Releases up to 0.7.0 close them after a quiet second, which could cross a request. */
+    void closeIdle() {
+        List.copyOf(idle).forEach(connection -> connection.channel.close());
+    }
+
     private void serveWaiting() {
         while (!waiting.isEmpty() && (!idle.isEmpty() || open.size() < mostConnections)) {
             Connection free = idle.pollLast();
             if (free == null) {
                 dial(waiting.remove());
-            } else if (free.channel.isActive()) {
+            } else if (free.isStillOpen()) {
                 free.send(waiting.remove());
             }
         }
@@ -158,6 +167,14 @@ final class ConnectionPool {
 
         Connection(Channel channel) {
             this.channel = channel;
+        }
+
+        /** The loop's own knowledge is as old as its last poll, and it may have stood still since. */
+        boolean isStillOpen() {
+            if (channel.isActive() && System.nanoTime() - since > TRUSTED_IDLE.toNanos()) {
+                ((AbstractNioChannel.NioUnsafe) channel.unsafe()).read();
+            }
+            return channel.isActive();
         }
 
         void send(Exchange exchange) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.client.ServerHints;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.nio.NioEventLoopGroup;
@@ -20,6 +21,7 @@ import io.netty.util.AsciiString;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.File;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -87,13 +89,16 @@ public final class SiteConnections implements AutoCloseable {
     private final Map<URI, Server> byUrl = new HashMap<>();
     private final ServerHints hints;
     private final CharSequence authorization;
-    private final EventLoopGroup threads = new NioEventLoopGroup(
-            Math.min(MOST_LOOPS, Integer.highestOneBit((Runtime.getRuntime().availableProcessors() + 1) / 2)),
-            new DefaultThreadFactory("load-loop", true));
+    private final EventLoopGroup threads;
     private final List<EventLoop> loops = new ArrayList<>();
     private final AtomicInteger turn = new AtomicInteger();
 
     public SiteConnections(TargetServers target, String name) {
+        this(target, name, Math.min(MOST_LOOPS, Integer.highestOneBit((Runtime.getRuntime().availableProcessors() + 1) / 2)));
+    }
+
+    SiteConnections(TargetServers target, String name, int loopCount) {
+        this.threads = new NioEventLoopGroup(loopCount, new DefaultThreadFactory("load-loop", true));
         this.index = target.sites().indexOf(name);
         this.name = name;
 
@@ -252,12 +257,22 @@ public final class SiteConnections implements AutoCloseable {
                         failure -> {
                             server.unanswered.decrementAndGet();
                             server.shunnedUntil = System.nanoTime() + SHUN_NANOS;
+                            if (failure instanceof ConnectException && !(failure instanceof ConnectTimeoutException)) {
+                                closeIdleConnections(server);
+                            }
                             if (othersToTry > 0) {
                                 send(call, loop, choose(BUSY), othersToTry - 1);
                             } else {
                                 call.answer().complete(HttpAnswer.none(failure));
                             }
                         });
+    }
+
+    /** Not after a timeout: the requests that wait on a paused server's connections are those that could read stale. */
+    private void closeIdleConnections(Server refusing) {
+        for (int loop = 0; loop < loops.size(); loop++) {
+            loops.get(loop).execute(refusing.pools.get(loop)::closeIdle);
+        }
     }
 
     private FullHttpRequest request(Call call, URI server) {

@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
 
 /** A process's HTTP port, from the first connection to the last answer. */
 public final class HttpListener {
+    /** How long a stopping server leaves idle connections to their clients. */
+    public static final Duration IDLE_CONNECTIONS_STAY = Duration.ofSeconds(20);
+
     static final Duration CLIENT_PATIENCE = Duration.ofMinutes(1);
 
     private static final int MOST_CONNECTIONS = 8192;
@@ -44,7 +47,6 @@ public final class HttpListener {
     private static final Duration PATIENCE_WHEN_FULL = Duration.ofSeconds(1);
     private static final Duration SWEEP_EVERY = Duration.ofSeconds(5);
     private static final Duration LAST_REQUESTS_TAKE = Duration.ofSeconds(20);
-    private static final Duration QUIET_BEFORE_CLOSING = Duration.ofSeconds(1);
     private static final Duration LOG_STRANGERS_EVERY = Duration.ofSeconds(10);
     private static final Duration LOOK_EVERY = Duration.ofMillis(200);
     private static final Duration TCP_HANDSHAKE_TAKES = Duration.ofMillis(200);
@@ -216,14 +218,16 @@ public final class HttpListener {
      * Ends without failing a request. For the length of the notice all is served, while balancers see that this server
      * is not ready. Then new connections are refused, which a client knows to have changed nothing, and each answer
      * closes its connection. In the other order clients would reconnect, and be reset as the port closed on them.
+     *
+     * @param idleStay how long idle connections stay after that. Only their clients can close them without crossing a request
      */
-    public CompletableFuture<Void> drain(Duration notice) {
+    public CompletableFuture<Void> drain(Duration notice, Duration idleStay) {
         CompletableFuture<Void> drained = new CompletableFuture<>();
         loop.after(notice, () -> {
-            long deadline = now() + LAST_REQUESTS_TAKE.toNanos();
+            long deadline = now() + idleStay.toNanos();
             closePort(() -> {
                 draining = true;
-                closeWhenQuiet(deadline, 0, drained);
+                awaitLastConnection(deadline, drained);
             });
         });
         return drained;
@@ -256,26 +260,20 @@ public final class HttpListener {
     }
 
     /**
-     * Quiet is counted in looks. By the clock, a loop that stood still would close on requests that it has yet to read. At
-     * the deadline idle connections go, quiet or not, so no more requests begin. One that has begun still has its time.
+     * Silence is no sign that a client is done: one that has been refused a new connection rests, and then takes an idle one
+     * from its pool. At the deadline idle connections go, so no more requests begin. One that has begun still has its time.
      */
-    private void closeWhenQuiet(long deadline, int quietLooks, CompletableFuture<Void> drained) {
-        long requestsBefore = requests;
+    private void awaitLastConnection(long deadline, CompletableFuture<Void> drained) {
         loop.after(LOOK_EVERY, () -> {
             boolean late = now() - deadline > 0;
-            // While any client still sends, it may take any connection from its pool, however long that has been idle.
-            int looks = requests == requestsBefore ? quietLooks + 1 : 0;
-            boolean quiet = looks >= QUIET_BEFORE_CLOSING.dividedBy(LOOK_EVERY);
-            long quietSince = now() - QUIET_BEFORE_CLOSING.toNanos();
-            for (ClientConnection connection : List.copyOf(connections)) {
-                if (late || (quiet && connection.isIdle() && connection.idleSince() - quietSince < 0)) {
-                    connection.closeUnlessAskedSince(now() - LAST_REQUESTS_TAKE.toNanos());
-                }
+            if (late) {
+                long askedSince = now() - LAST_REQUESTS_TAKE.toNanos();
+                List.copyOf(connections).forEach(connection -> connection.closeUnlessAskedSince(askedSince));
             }
             if (late ? connections.stream().noneMatch(ClientConnection::isOpen) : connections.isEmpty()) {
                 drained.complete(null);
             } else {
-                closeWhenQuiet(deadline, looks, drained);
+                awaitLastConnection(deadline, drained);
             }
         });
     }
