@@ -146,6 +146,11 @@ export class FaultyProxy {
         return response.destroy();
       case "cut-answer":
         return giveHalf(await deliver(request), () => response.destroy());
+      case "cut-head":
+        await deliver(request);
+        return response.socket.end("HTTP/1.1 200 OK\r\ndecant-site: u");
+      case "tidy-path":
+        return give(await deliver({ ...request, path: request.path.replaceAll("%2F%2F", "/") }));
       case "repeat":
         await deliver(request);
         return give(await deliver(request));

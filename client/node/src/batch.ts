@@ -1,7 +1,7 @@
 // Batches, in which each op is reserved, repeated and judged as its single call would be.
 
 import { Failure, isRefusedAs, type Problem, type Refused, Tries, Unanswered } from "./errors.js";
-import { type Json, parse } from "./json.js";
+import type { Json } from "./json.js";
 import { digestOf, type Op, refusesDigests, type Sealed, seal } from "./op.js";
 import { spell } from "./request.js";
 import { backOff, type Transport } from "./transport.js";
@@ -74,7 +74,7 @@ async function settle(transport: Transport, steps: Step[], textOf: (step: Step) 
   for (let made = 1; left.length > 0; made++) {
     const body = `{"ops":[${left.map(({ text }) => text).join(",")}]}`;
     const whole = await transport.once({ method: "POST", path: ["batch"], query: { reserved: "true" }, body });
-    const answers = whole instanceof Failure ? left.map(() => whole) : answersIn(whole.text);
+    const answers = whole instanceof Failure ? left.map(() => whole) : answersIn(whole.json);
     left = left.filter(({ step, tries }, at) => {
       const answer = answers[at] ?? new Failure("silent", { detail: "the answer has no result for this op" });
       if (answer instanceof Failure) {
@@ -89,8 +89,8 @@ async function settle(transport: Transport, steps: Step[], textOf: (step: Step) 
   }
 }
 
-function answersIn(text: string): (Entry | Failure)[] {
-  return parse<{ results: Entry[] }>(text).results.map((it) => (it.status < 300 ? it : new Failure(it.status, it)));
+function answersIn({ results = [] }: { results?: Entry[] }): (Entry | Failure)[] {
+  return results.map((it) => (it.status < 300 ? it : new Failure(it.status, it)));
 }
 
 function reservationFor({ table, tableId, key }: Sealed, digest?: string): string {

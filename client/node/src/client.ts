@@ -3,6 +3,7 @@ import { Documents } from "./documents.js";
 import { Feed, type Share } from "./feed.js";
 import type { Json } from "./json.js";
 import type { Op } from "./op.js";
+import { only } from "./options.js";
 import { type Options, Transport } from "./transport.js";
 
 /**
@@ -13,7 +14,7 @@ export class Decant {
   private readonly transport: Transport;
 
   constructor(options: Options) {
-    this.transport = new Transport(options);
+    this.transport = new Transport(only(options, "servers", "token", "site", "attempts", "timeoutMs", "ca"));
   }
 
   /** Of whichever table has the name when a call arrives, or only of the one with this id. */
@@ -28,7 +29,7 @@ export class Decant {
 
   /** A feed of this site, or the share of one of several consumers. */
   feed(name: string, share: Share = {}): Feed {
-    return new Feed(this.transport, name, share);
+    return new Feed(this.transport, name, only(share, "segment", "segments"));
   }
 
   close(): Promise<void> {

@@ -1,7 +1,8 @@
 import { isRefusedAs } from "./errors.js";
-import { type Json, parse } from "./json.js";
+import type { Json } from "./json.js";
 import { type Condition, digestOf, type PutOptions, refusesDigests, seal, type Write } from "./op.js";
-import { type Query, spell } from "./request.js";
+import { only } from "./options.js";
+import { naming, type Query, spell } from "./request.js";
 import { backOff, type Transport } from "./transport.js";
 
 const METHODS = { put: "PUT", patch: "PATCH", delete: "DELETE" } as const;
@@ -52,29 +53,20 @@ export class Documents<T extends object = Json> {
 
   /** With `atLeast`, it waits until this site has that version, or throws Unanswered with the code "not-yet". */
   async get(key: string, options: { atLeast?: string; waitMs?: number } = {}): Promise<Document<T> | undefined> {
-    const { atLeast, waitMs } = options;
-    const path = this.path("docs", key);
-    const query = { tableId: this.tableId, atLeast };
-    try {
-      const { headers, text } = await this.transport.call({ method: "GET", path, query, waitMs });
-      return { key, version: String(headers.etag).replace(/^W\/|"/g, ""), doc: parse<T>(text) };
-    } catch (error) {
-      if (isRefusedAs(error, "document-not-found")) return undefined;
-      throw error;
-    }
+    return (await this.read(key, only(options, "atLeast", "waitMs")))?.document;
   }
 
-  put(key: string, doc: T, options: PutOptions = {}): Promise<string> {
-    return this.write(key, { ...options, op: "put", doc });
+  async put(key: string, doc: T, options: PutOptions = {}): Promise<string> {
+    return this.write(key, { ...only(options, "ifMatch", "ifAbsent", "ttlMs"), op: "put", doc });
   }
 
   /** Merges an object into the document (RFC 7396). It is refused if there is no document. */
-  patch(key: string, patch: Json, options: Condition = {}): Promise<string> {
-    return this.write(key, { ...options, op: "patch", doc: patch });
+  async patch(key: string, patch: Json, options: Condition = {}): Promise<string> {
+    return this.write(key, { ...only(options, "ifMatch"), op: "patch", doc: patch });
   }
 
-  delete(key: string, options: Condition = {}): Promise<string> {
-    return this.write(key, { ...options, op: "delete" });
+  async delete(key: string, options: Condition = {}): Promise<string> {
+    return this.write(key, { ...only(options, "ifMatch"), op: "delete" });
   }
 
   /**
@@ -85,13 +77,15 @@ export class Documents<T extends object = Json> {
   async update(
     key: string,
     change: (doc: T | undefined) => T | Promise<T>,
-    { ttlMs, rounds = 32 }: { ttlMs?: number; rounds?: number } = {},
+    options: { ttlMs?: number; rounds?: number } = {},
   ): Promise<Document<T>> {
+    const { ttlMs, rounds = 32 } = only(options, "ttlMs", "rounds");
     for (let made = 1; ; made++) {
-      const old = await this.get(key);
-      const doc = await change(old?.doc);
+      const old = await this.read(key, {});
+      const doc = await change(old?.document.doc);
+      const put = { op: "put", doc, ifMatch: old?.document.version, ifAbsent: !old, ttlMs } as const;
       try {
-        return { key, version: await this.put(key, doc, { ifMatch: old?.version, ifAbsent: !old, ttlMs }), doc };
+        return { key, version: await this.write(key, put, old?.text), doc };
       } catch (error) {
         if (!isRefusedAs(error, "condition-failed") || made >= rounds) throw error;
       }
@@ -101,12 +95,26 @@ export class Documents<T extends object = Json> {
 
   /** Every document of the table, or of one of several segments, in no useful order. */
   scan(options: { segment?: number; segments?: number; pageSize?: number } = {}): Listing<T> {
-    return this.listing({ segment: options.segment, segments: options.segments }, options.pageSize);
+    const { segment, segments, pageSize } = only(options, "segment", "segments", "pageSize");
+    return this.listing({ segment, segments }, pageSize);
   }
 
   /** The documents whose keys begin so, by their UTF-8 bytes. The prefix must contain the table's separator. */
   list(prefix: string, options: { order?: "asc" | "desc"; after?: string; pageSize?: number } = {}): Listing<T> {
-    return this.listing({ prefix, order: options.order ?? "asc", after: options.after }, options.pageSize);
+    const { order = "asc", after, pageSize } = only(options, "order", "after", "pageSize");
+    return this.listing({ prefix, order, after }, pageSize);
+  }
+
+  private async read(key: string, { atLeast, waitMs }: { atLeast?: string; waitMs?: number }) {
+    const query = { tableId: this.tableId, atLeast };
+    const request = { method: "GET", path: this.path("docs", key), query, headers: naming(key), waitMs } as const;
+    try {
+      const { headers, text, json } = await this.transport.call(request);
+      return { text, document: { key, version: String(headers.etag).replace(/^W\/|"/g, ""), doc: json as T } };
+    } catch (error) {
+      if (isRefusedAs(error, "document-not-found")) return undefined;
+      throw error;
+    }
   }
 
   private listing(query: Query, limit = 1_000): Listing<T> {
@@ -114,8 +122,8 @@ export class Documents<T extends object = Json> {
   }
 
   /** All tries carry one reservation. Without it, a try that was given up could undo the caller's next write. */
-  private async write(key: string, write: Write): Promise<string> {
-    const sealed = seal({ ...write, table: this.table, key });
+  private async write(key: string, write: Write, earlier?: string): Promise<string> {
+    const sealed = seal({ ...write, table: this.table, key }, earlier);
     const { ifMatch, ifAbsent, ttlMs, body } = sealed;
     const reservation = await this.reserve(key, digestOf(sealed)).catch((error) =>
       refusesDigests(error) ? this.reserve(key) : Promise.reject(error),
@@ -125,6 +133,7 @@ export class Documents<T extends object = Json> {
       path: this.path("docs", key),
       query: { tableId: this.tableId, ttl: spell(ttlMs), reservation },
       headers: {
+        ...naming(key),
         "if-match": ifMatch === undefined || ifMatch === "*" ? ifMatch : `"${ifMatch}"`,
         "if-none-match": ifAbsent ? "*" : undefined,
       },
@@ -137,7 +146,8 @@ export class Documents<T extends object = Json> {
   private async reserve(key: string, digest?: string): Promise<string> {
     const path = this.path("reservations", key);
     const query = { tableId: this.tableId, digest };
-    return (await this.transport.json<{ reservation: string }>({ method: "POST", path, query })).reservation;
+    const request = { method: "POST", path, query, headers: naming(key) } as const;
+    return (await this.transport.json<{ reservation: string }>(request)).reservation;
   }
 
   private path(part: string, key: string): string[] {

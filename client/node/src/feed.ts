@@ -1,4 +1,5 @@
 import type { Json } from "./json.js";
+import { only } from "./options.js";
 import type { Request } from "./request.js";
 import type { Transport } from "./transport.js";
 
@@ -47,7 +48,8 @@ export class Feed {
   }
 
   /** Some changes that are not acknowledged. It waits for the first one for up to 30 seconds. */
-  changes({ waitMs = LONG_POLL_MS, limit = 1_000 }: { waitMs?: number; limit?: number } = {}): Promise<Changes> {
+  async changes(options: { waitMs?: number; limit?: number } = {}): Promise<Changes> {
+    const { waitMs = LONG_POLL_MS, limit = 1_000 } = only(options, "waitMs", "limit");
     const query = { ...this.share, limit };
     return this.transport.json({ method: "GET", path: ["feeds", this.name, "changes"], query, waitMs });
   }
@@ -57,7 +59,8 @@ export class Feed {
   }
 
   /** Gives change after change. A page is acknowledged only once the loop has dealt with all of it. */
-  async *follow({ untilCaughtUp = false }: { untilCaughtUp?: boolean } = {}): AsyncGenerator<Change> {
+  async *follow(options: { untilCaughtUp?: boolean } = {}): AsyncGenerator<Change> {
+    const { untilCaughtUp = false } = only(options, "untilCaughtUp");
     for (;;) {
       const page = await this.changes({ waitMs: untilCaughtUp ? 0 : LONG_POLL_MS });
       yield* page.changes;

@@ -1,8 +1,9 @@
 // One read or write of a document.
 
 import { createHash } from "node:crypto";
-import { isRefusedAs } from "./errors.js";
-import { encode } from "./json.js";
+import { Refused } from "./errors.js";
+import { stringify } from "./json.js";
+import { only } from "./options.js";
 
 export interface Condition {
   /** Only if the document has this version, or any for "*". */
@@ -36,13 +37,20 @@ export interface Sealed extends PutOptions {
   body?: string;
 }
 
-const FIELDS = ["op", "table", "tableId", "key", "doc", "ifMatch", "ifAbsent", "ttlMs"];
+const OPTIONS = {
+  get: [],
+  put: ["doc", "ifMatch", "ifAbsent", "ttlMs"],
+  patch: ["doc", "ifMatch"],
+  delete: ["ifMatch"],
+  backfill: ["doc"],
+} as const;
 
-export function seal(op: Op): Sealed {
-  // No compiler checks plain JavaScript, where a misspelled condition would overwrite the document.
-  const unknown = Object.keys(op).find((name) => !FIELDS.includes(name));
-  if (unknown !== undefined) throw new TypeError(`there is no option ${unknown}`);
-  return { ...op, body: op.op === "get" || op.op === "delete" ? undefined : encode(op.doc) };
+/** @param earlier see {@link stringify} */
+export function seal(op: Op, earlier?: string): Sealed {
+  if (!Object.hasOwn(OPTIONS, op.op)) throw new TypeError(`there is no op ${op.op}`);
+  const given: Sealed & { doc?: object } = op;
+  only(given, "op", "table", "tableId", "key", ...OPTIONS[op.op]);
+  return { ...op, body: op.op === "get" || op.op === "delete" ? undefined : stringify(op.doc, earlier) };
 }
 
 /** Binds a reservation to this write, so that the server refuses it for any other. */
@@ -51,7 +59,7 @@ export function digestOf({ op, ifMatch, ifAbsent, ttlMs, body = "" }: Sealed): s
   return createHash("sha256").update(`${line}\n${body}`).digest("hex");
 }
 
-/** A cluster takes no digests until its upgrade from release 0.6.0 has ended. */
+/** A cluster takes no digests until its upgrade from release 0.6.0 has ended, whose own servers answer 400. */
 export function refusesDigests(error: unknown): boolean {
-  return isRefusedAs(error, "format-level-too-low");
+  return error instanceof Refused && (error.status === 400 || error.code === "format-level-too-low");
 }

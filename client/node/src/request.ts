@@ -1,3 +1,5 @@
+import { createHash } from "node:crypto";
+
 /** A parameter that is undefined is left out. */
 export type Query = Record<string, string | number | undefined>;
 
@@ -18,6 +20,11 @@ export function targetOf({ path, query, waitMs }: Request): string {
     .filter(([, value]) => value !== undefined)
     .map(([name, value]) => `${name}=${escaped(String(value))}`);
   return `/v1/${path.map(escaped).join("/")}${pairs.length > 0 ? "?" : ""}${pairs.join("&")}`;
+}
+
+/** With this, the server refuses a path that a proxy has tidied. */
+export function naming(key: string): Record<string, string> {
+  return { "decant-key-digest": createHash("sha256").update(key).digest("hex") };
 }
 
 /** Rounds up, so that no document expires early. */

@@ -3,7 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Agent, errors } from "undici";
 import { Failure, MISDIRECTED, type Problem, Tries } from "./errors.js";
-import { parse } from "./json.js";
+import { type Json, parse } from "./json.js";
 import { type Request, targetOf } from "./request.js";
 
 /** A server names its site in this header, and refuses with 421 a request that names another. */
@@ -29,10 +29,14 @@ export interface Options {
   ca?: string;
 }
 
-export interface Answer {
+interface Response {
   status: number;
   headers: Record<string, string | string[] | undefined>;
   text: string;
+}
+
+export interface Answer extends Response {
+  json: Json;
 }
 
 interface Server {
@@ -74,7 +78,7 @@ export class Transport {
   }
 
   async json<T>(request: Request): Promise<T> {
-    return parse<T>((await this.call(request)).text);
+    return (await this.call(request)).json as T;
   }
 
   async call(request: Request): Promise<Answer> {
@@ -126,7 +130,7 @@ export class Transport {
     };
     // It covers the body too, and closes the connection, so that a server drops the write that it has not begun.
     const signal = AbortSignal.timeout(Math.ceil(this.timeoutMs + waitMs));
-    let answer: Answer;
+    let answer: Response;
     try {
       // This takes the path as it is. `fetch` would resolve the key "..", even when it is escaped.
       const response = await this.agent.request({ origin, path, method, headers, body, signal });
@@ -139,11 +143,17 @@ export class Transport {
       });
     }
     if (!this.isOfOurSite(answer)) return new Failure("silent", { detail: `${origin} is not in ${this.site}` });
-    return answer.status < 300 ? answer : failureIn(answer);
+    if (answer.status >= 300) return failureIn(answer);
+    try {
+      return { ...answer, json: parse(answer.text) };
+    } catch (error) {
+      if (!(error instanceof SyntaxError)) throw error;
+      return new Failure("silent", { detail: `${origin}: the answer is not JSON` });
+    }
   }
 
   /** Two first calls can race to two sites before either is known. Only the winner's answer may count. */
-  private isOfOurSite({ status, headers }: Answer): boolean {
+  private isOfOurSite({ status, headers }: Response): boolean {
     if (headers[SITE] === undefined || status === MISDIRECTED) return true;
     this.site ??= String(headers[SITE]);
     return this.site === headers[SITE];
@@ -158,7 +168,7 @@ function serverAt(url: string): Server {
   return { origin };
 }
 
-function failureIn({ status, headers, text }: Answer): Failure {
+function failureIn({ status, headers, text }: Response): Failure {
   const seconds = /^\d+$/.test(String(headers["retry-after"])) ? Number(headers["retry-after"]) : 0;
   return new Failure(status, problemIn(text), Math.min(seconds, LONGEST_RETRY_AFTER_SECONDS) * 1_000);
 }

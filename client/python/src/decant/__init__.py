@@ -6,6 +6,7 @@ from ._documents import Document, Documents, Listing, Page
 from ._errors import DecantError, Refused, Unanswered
 from ._feed import Change, Changes, Feed
 from ._json import Json
+from ._numbers import ExactNumber
 from ._op import Op
 
 __all__ = [
@@ -15,6 +16,7 @@ __all__ = [
     "DecantError",
     "Document",
     "Documents",
+    "ExactNumber",
     "Feed",
     "Json",
     "Listing",

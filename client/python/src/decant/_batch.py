@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from ._errors import DecantError, Failure, Tries, Unanswered
-from ._json import Json, encode, parse
+from ._json import Json, encode
 from ._op import Op, digest, refuses_digests
 from ._request import Request, spell
 from ._transport import Transport, back_off
@@ -58,7 +58,7 @@ def _run_stage(transport: Transport, ops: dict[int, Op]) -> dict[int, Json | Dec
     # All tries of a backfill are one write anyway.
     reserves = {at: _reserve(op, digest(op)) for at, op in writes.items() if op.kind != "backfill"}
     answers = _settle(transport, reserves, set())
-    bare = [at for at, it in answers.items() if isinstance(it, DecantError) and refuses_digests(it.code)]
+    bare = [at for at, it in answers.items() if refuses_digests(it)]
     answers |= _settle(transport, {at: _reserve(ops[at], None) for at in bare}, set())
     entries = {}
     for at, op in ops.items():
@@ -91,7 +91,7 @@ def _send(transport: Transport, entries: list[bytes]) -> Sequence[Json | Failure
     answer = transport.once(Request("POST", ["batch"], {"reserved": "true"}, b'{"ops":[%b]}' % b",".join(entries)))
     if isinstance(answer, Failure):
         return [answer] * len(entries)
-    return [it if it["status"] < 300 else Failure.of(it["status"], it) for it in parse(answer.data)["results"]]
+    return [it if it["status"] < 300 else Failure.of(it["status"], it) for it in answer.json["results"]]
 
 
 def _reserve(op: Op, bound_to: str | None) -> bytes:

@@ -13,7 +13,7 @@ from ._transport import Transport
 
 
 class Decant:
-    """A connection to the API servers of one site. It is safe to share among threads, and meant to be.
+    """A connection to the API servers of one site. It is safe to share among threads and across a fork.
 
     It fails over among servers but never to another site, because only within a site is a read sure to see an
     earlier write.

@@ -6,7 +6,7 @@ from datetime import timedelta
 from typing import Literal
 
 from ._errors import Refused
-from ._json import Json, parse
+from ._json import Json
 from ._op import Op, digest, refuses_digests
 from ._request import Request, spell
 from ._transport import Transport, back_off
@@ -61,12 +61,12 @@ class Documents:
         """With `at_least`, it waits until this site has that version, or raises Unanswered with the code "not-yet"."""
         query = {"tableId": self._table_id, "atLeast": at_least}
         try:
-            response = self._transport.call(Request("GET", self._path("docs", key), query, wait=wait))
+            answer = self._transport.call(Request("GET", self._path("docs"), query, wait=wait, key=_checked(key)))
         except Refused as refusal:
             if refusal.code == "document-not-found":
                 return None
             raise
-        return Document(key, response.headers["ETag"].removeprefix("W/").strip('"'), parse(response.data))
+        return Document(key, answer.headers["ETag"].removeprefix("W/").strip('"'), answer.json)
 
     def put(
         self, key: str, doc: Json, *, if_match: str | None = None, if_absent: bool = False, ttl: timedelta | None = None
@@ -122,16 +122,25 @@ class Documents:
         try:
             reservation = self._reserve(op.key, digest(op))
         except Refused as refusal:
-            if not refuses_digests(refusal.code):
+            if not refuses_digests(refusal):
                 raise
             reservation = self._reserve(op.key, None)
         query = {"tableId": self._table_id, "ttl": spell(op.ttl), "reservation": reservation}
-        write = Request(op.kind.upper(), self._path("docs", op.key), query, op.body, headers, changes_something=True)
+        path = self._path("docs")
+        write = Request(op.kind.upper(), path, query, op.body, headers, changes_something=True, key=op.key)
         return str(self._transport.json(write)["version"])
 
     def _reserve(self, key: str, bound_to: str | None) -> str:
         query = {"tableId": self._table_id, "digest": bound_to}
-        return str(self._transport.json(Request("POST", self._path("reservations", key), query))["reservation"])
+        request = Request("POST", self._path("reservations"), query, key=_checked(key))
+        return str(self._transport.json(request)["reservation"])
 
-    def _path(self, part: str, key: str) -> tuple[str, ...]:
-        return "tables", self._table, part, key
+    def _path(self, part: str) -> tuple[str, ...]:
+        return "tables", self._table, part
+
+
+def _checked(key: str) -> str:
+    """Without a key, the same path would list the table."""
+    if not isinstance(key, str):
+        raise TypeError(f"a key must be a str, not {type(key).__name__}")
+    return key

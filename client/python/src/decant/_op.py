@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from datetime import timedelta
 from typing import Literal
 
+from ._errors import Refused
 from ._json import Json, encode
 from ._request import milliseconds
 
@@ -63,6 +64,6 @@ def digest(write: Op) -> str:
     return hashlib.sha256(line.encode() + (write.body or b"")).hexdigest()
 
 
-def refuses_digests(code: str) -> bool:
-    """A cluster takes no digests until its upgrade from release 0.6.0 has ended."""
-    return code == "format-level-too-low"
+def refuses_digests(answer: object) -> bool:
+    """A cluster takes no digests until its upgrade from release 0.6.0 has ended, whose own servers answer 400."""
+    return isinstance(answer, Refused) and (answer.status == 400 or answer.code == "format-level-too-low")

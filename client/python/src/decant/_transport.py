@@ -1,10 +1,12 @@
 """Sends requests to the servers of one site, until one gives a final answer or the attempts are used up."""
 
+import os
 import random
 import ssl
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from datetime import timedelta
 
 import urllib3
@@ -31,6 +33,12 @@ def back_off(tries_made: int, least_seconds: float = 0) -> None:
     time.sleep(least_seconds + random.uniform(ceiling / 2, ceiling))
 
 
+@dataclass(frozen=True)
+class Answer:
+    headers: Mapping[str, str]
+    json: Json
+
+
 class _Server:
     def __init__(self, url: str, tls: ssl.SSLContext | None) -> None:
         parts = urllib3.util.parse_url(url)
@@ -40,6 +48,36 @@ class _Server:
         self.url = url
         self.pool = urllib3.connection_from_url(url, maxsize=_KEPT_CONNECTIONS, **options)
         self.resting_until: float | None = None
+
+
+class _Connections:
+    """Those of one process. After a fork, two that shared a socket would read each other's answers."""
+
+    def __init__(self, urls: Sequence[str], tls: ssl.SSLContext | None, inherited: "_Connections | None") -> None:
+        self.pid = os.getpid()
+        self.servers = [_Server(url, tls) for url in urls]
+        self.turn = random.randrange(len(urls))
+        self.lock = threading.Lock()
+        # Collecting the parent's pools would take their locks, which a thread that is gone may hold.
+        self._inherited = inherited
+
+    def next_server(self) -> _Server:
+        """Takes the servers in turn, but for those that have just failed. If all have, it takes the next."""
+        with self.lock:
+            now = time.monotonic()
+            for _ in self.servers:
+                server = self._advance()
+                if server.resting_until is None:
+                    return server
+                if server.resting_until <= now:
+                    # One call finds out whether it is back. The rest must not all hang on it meanwhile.
+                    server.resting_until = now + _REST_SECONDS
+                    return server
+            return self._advance()
+
+    def _advance(self) -> _Server:
+        self.turn = (self.turn + 1) % len(self.servers)
+        return self.servers[self.turn]
 
 
 class Transport:
@@ -57,21 +95,21 @@ class Transport:
         if not (token and token.isascii() and token.isprintable()):
             raise ValueError("a token is one line of ASCII")
         self.attempts = attempts
-        self._servers = [_Server(url, tls) for url in servers]
+        self._urls = list(servers)
+        self._tls = tls
+        self._connections = _Connections(servers, tls, None)
         self._token = token
         self._site = site
         self._timeout = timeout
-        self._turn = random.randrange(len(servers))
-        self._lock = threading.Lock()
 
     def close(self) -> None:
-        for server in self._servers:
+        for server in self._own().servers:
             server.pool.close()
 
     def json(self, request: Request) -> Json:
-        return parse(self.call(request).data)
+        return self.call(request).json
 
-    def call(self, request: Request) -> BaseHTTPResponse:
+    def call(self, request: Request) -> Answer:
         tries = Tries(request.changes_something)
         made = 1
         while isinstance(answer := self.once(request), Failure):
@@ -82,34 +120,23 @@ class Transport:
             made += 1
         return answer
 
-    def once(self, request: Request) -> BaseHTTPResponse | Failure:
-        server = self._next_server()
+    def once(self, request: Request) -> Answer | Failure:
+        connections = self._own()
+        server = connections.next_server()
         answer = self._exchange(server, request)
         has_failed = isinstance(answer, Failure) and answer.blames_the_server
-        with self._lock:
+        with connections.lock:
             server.resting_until = time.monotonic() + _REST_SECONDS if has_failed else None
         return answer
 
-    def _next_server(self) -> _Server:
-        """Takes the servers in turn, but for those that have just failed. If all have, it takes the next."""
-        with self._lock:
-            now = time.monotonic()
-            for _ in self._servers:
-                server = self._advance()
-                if server.resting_until is None:
-                    return server
-                if server.resting_until <= now:
-                    # One call finds out whether it is back. The rest must not all hang on it meanwhile.
-                    server.resting_until = now + _REST_SECONDS
-                    return server
-            return self._advance()
+    def _own(self) -> _Connections:
+        """It goes by the process id, since servers that fork in C may run no hook of Python's."""
+        if self._connections.pid != os.getpid():
+            self._connections = _Connections(self._urls, self._tls, self._connections)
+        return self._connections
 
-    def _advance(self) -> _Server:
-        self._turn = (self._turn + 1) % len(self._servers)
-        return self._servers[self._turn]
-
-    def _exchange(self, server: _Server, request: Request) -> BaseHTTPResponse | Failure:
-        headers = {"Authorization": f"Bearer {self._token}", **request.headers}
+    def _exchange(self, server: _Server, request: Request) -> Answer | Failure:
+        headers = {"Authorization": f"Bearer {self._token}", **request.headers, **request.key_headers}
         if self._site is not None:
             headers[_SITE] = self._site
         if request.body is not None:
@@ -126,16 +153,24 @@ class Transport:
             )
         except HTTPError as error:
             return Failure(None, f"{server.url}: {error}", was_sent=not isinstance(error, ConnectTimeoutError))
+        # http.client takes the end of the stream for the end of the headers, even in the middle of one.
+        if not response.data and response.headers.get("Content-Length") != "0":
+            return Failure(None, f"{server.url}: the answer was cut short")
         if not self._is_of_our_site(response):
             return Failure(None, f"{server.url} is not in {self._site}")
-        return response if response.status < 300 else _failure_in(response)
+        if response.status >= 300:
+            return _failure_in(response)
+        try:
+            return Answer(response.headers, parse(response.data))
+        except ValueError:
+            return Failure(None, f"{server.url}: the answer is not a JSON object")
 
     def _is_of_our_site(self, response: BaseHTTPResponse) -> bool:
         """Two first calls can race to two sites before either is known. Only the winner's answer may count."""
         answering = response.headers.get(_SITE)
         if answering is None or response.status == MISDIRECTED:
             return True
-        with self._lock:
+        with self._own().lock:
             self._site = self._site or answering
             return self._site == answering
 

@@ -3,7 +3,7 @@
 // needs: nginx openssl
 'use strict';
 const net = require('node:net'), https = require('node:https');
-const {fs, dir, of, token, documents, spawn, execFileSync, call, table, nameOf, noise, range, until, kill, must, promise, probe} = require('./lib');
+const {fs, dir, of, token, documents, decant, spawn, execFileSync, call, table, nameOf, noise, range, until, kill, must, promise, probe} = require('./lib');
 const own = `${dir}/nginx`, servers = of('server'), children = [];
 process.on('exit', () => children.forEach(it => it.kill()));
 
@@ -14,9 +14,9 @@ const freePort = () => new Promise(done => {
 async function proxy(change = text => text) {
   const port = await freePort(), folder = `${own}/${port}`, upstreams = servers.map(it => new URL(it.url).host);
   fs.mkdirSync(folder);
-  const shipped = fs.readFileSync('deploy/proxy/nginx.conf', 'utf8').replace(/10\.1\.0\.\d:8080/g, () => upstreams.shift())
+  const shipped = fs.readFileSync('deploy/proxy/nginx.conf', 'utf8').replace(/10\.1\.0\.([12]):8080/g, (_, n) => upstreams[n - 1])
     .replace('listen 443', `listen 127.0.0.1:${port}`).replaceAll('/etc/nginx/decant', own);
-  must(!upstreams.length && !shipped.includes('10.1.'), 'the configuration has other addresses than the case expects');
+  must(upstreams.every(it => shipped.includes(it)) && !shipped.includes('10.1.'), 'the configuration has other addresses than the case expects');
   const temporary = ['client_body', 'proxy', 'fastcgi', 'scgi', 'uwsgi'].map(it => `${it}_temp_path ${folder}/${it};`).join(' ');
   fs.writeFileSync(`${folder}/nginx.conf`, `daemon off; master_process off; pid ${folder}/pid; error_log stderr; events {}
     http { access_log off; ${temporary} gzip on; gzip_types *; gzip_min_length 1; ${change(shipped)} }`);
@@ -70,4 +70,15 @@ probe('behind-nginx', async () => {
   const statuses = [];
   for (const key of range(4)) statuses.push((await call(front, 'PUT', `${path}/docs/${key}`, {})).status);
   promise(statuses.includes(502) && statuses.includes(200), `beside a dead server, puts got ${statuses}: the proxy must not repeat them`);
+
+  // With both dead, nginx counts both out. It must still find one that is back.
+  await kill(servers[0]);
+  decant('cluster', 'start', servers[0].name);
+  await until(120, 'the server is not back', async () => {
+    await call(front, 'GET', '/healthz');
+    return (await call(servers[0], 'GET', '/readyz')).status === 200;
+  });
+  const tries = [];
+  for (const _ of range(8)) tries.push((await call(front, 'GET', '/healthz')).status);
+  promise(tries.includes(200), `beside a server that is back, a client's eight tries got ${tries}`);
 });

@@ -16,6 +16,8 @@ info:
 
     A call on one document may carry `Decant-Beside: ?`. If its token has no prefix, the answer may then have `Decant-Beside: FROM TO HOST,HOST SEPARATOR`: the hosts of the replicas for the hashes from FROM up to TO, in hex. A key's hash is the top 62 bits of the SHA-256 of its text up to the table's separator, which is form-encoded here if there is one. With `*` in place of `?`, up to 15 more of the table's ranges may follow, each behind a `;`. A server on one of those hosts uses the network less, but any server takes any key.
 
+    A call on one document may carry `Decant-Key-Digest`: the SHA-256 of the key's UTF-8, in lower-case hex. It is then refused if a proxy has changed the key in the path.
+
     Every `GET` also answers `HEAD`. Every answer has a `Date`, and all but the static pages have `Cache-Control: no-store`. An `Idempotency-Key` is the same key with or without double quotes.
 
     Every answer names its site in `Decant-Site` and its request in `X-Request-Id`. A request that sends `Decant-Site` is refused by the servers of any other site.
@@ -2220,6 +2222,7 @@ components:
         - {type: string, pattern: "^invalid-", title: "400", description: "The part that the code names is not well formed: `invalid-table`, `-key`, `-document`, `-body`, `-op`, `-query`, `-cursor`, `-limit`, `-segment`, `-shards` and so on."}
         - {const: malformed-request, title: "400", description: It is not HTTP/1.1.}
         - {const: unsupported-condition, title: "400", description: The call does not take this condition.}
+        - {const: key-altered, title: "400", description: "The path does not have the key that `Decant-Key-Digest` names. A proxy has probably tidied it."}
         - {const: unsupported-header, title: "400", description: The call cannot do what a header asks for.}
         - {const: unknown-placement, title: "400", description: No such placement takes tables.}
         - {const: same-shape, title: "400", description: The table has that placement and shard count already.}

@@ -26,7 +26,7 @@ public final class Documents {
 
     /** The document, byte for byte; empty if the table has none under this key. A missing table is refused. */
     public Call<Optional<Document>> get(String key) {
-        return read(key, Request.get("tables", table, "docs", key).query("tableId", tableId));
+        return read(key, Request.get("tables", table, "docs", key).naming(key).query("tableId", tableId));
     }
 
     /**
@@ -37,7 +37,7 @@ public final class Documents {
     public Call<Optional<Document>> getAtLeast(String key, String version, Duration wait) {
         return read(
                 key,
-                Request.get("tables", table, "docs", key)
+                Request.get("tables", table, "docs", key).naming(key)
                         .query("tableId", tableId)
                         .query("atLeast", Objects.requireNonNull(version))
                         .waiting(wait));
@@ -57,7 +57,7 @@ public final class Documents {
     /** The same, under a condition or with a time to live. */
     public Call<String> put(String key, String json, WriteOptions options) {
         byte[] content = Request.wellFormed(json).getBytes(UTF_8);
-        return write(key, Request.put("tables", table, "docs", key).content(content), options);
+        return write(key, Request.put("tables", table, "docs", key).naming(key).content(content), options);
     }
 
     /** Merges a JSON object into the document (RFC 7396), and gives the new version. It is refused if there is no document. */
@@ -68,7 +68,7 @@ public final class Documents {
     /** The same, under a condition. */
     public Call<String> patch(String key, String json, WriteOptions options) {
         byte[] content = Request.wellFormed(json).getBytes(UTF_8);
-        return write(key, Request.patch("tables", table, "docs", key).content(content), options);
+        return write(key, Request.patch("tables", table, "docs", key).naming(key).content(content), options);
     }
 
     /** Gives the version of the deletion, whether or not there was a document. */
@@ -78,7 +78,7 @@ public final class Documents {
 
     /** The same, under a condition. */
     public Call<String> delete(String key, WriteOptions options) {
-        return write(key, Request.delete("tables", table, "docs", key), options);
+        return write(key, Request.delete("tables", table, "docs", key).naming(key), options);
     }
 
     /** The documents whose keys begin so, by their UTF-8 bytes. The prefix must contain the table's {@link Table#keySeparator}. */
@@ -132,7 +132,7 @@ public final class Documents {
     }
 
     private Call<String> write(String key, Request request, WriteOptions options) {
-        Request reserve = Request.post("tables", table, "reservations", key).query("tableId", tableId);
+        Request reserve = Request.post("tables", table, "reservations", key).naming(key).query("tableId", tableId);
         Request write = options.applyTo(request.query("tableId", tableId));
         return new Writes(transport.about(table, key)).single(reserve, write, () -> options.digestOf(write));
     }

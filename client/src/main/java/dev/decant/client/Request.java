@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -68,6 +69,11 @@ record Request(String method, String target, byte @Nullable [] content, Map<Stri
 
     Request idempotencyKey(String key) {
         return header("Idempotency-Key", key);
+    }
+
+    /** For a request with that key in its path. The server then refuses a path that a proxy has tidied. */
+    Request naming(String key) {
+        return header("Decant-Key-Digest", HexFormat.of().formatHex(ServerHints.sha256(key.getBytes(UTF_8))));
     }
 
     Request header(String name, String value) {

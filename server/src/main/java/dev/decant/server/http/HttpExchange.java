@@ -218,6 +218,7 @@ final class HttpExchange {
     private CompletableFuture<Reply> answerWithinRate(ApiCall call) {
         if (listener.routes().isKnown(route)) {
             UnsupportedInputCheck.refuse(route, target, head.headers(), call.body());
+            KeyDigest.check(head.headers(), () -> parameter("key"));
         }
         return route.isOperatorAction()
                 ? listener.authorizer().answerOnRecord(this, call)

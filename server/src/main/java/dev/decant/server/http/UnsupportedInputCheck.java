@@ -64,6 +64,7 @@ final class UnsupportedInputCheck {
                     "connection",
                     "decant-site",
                     "decant-time",
+                    "decant-key-digest",
                     "decant-beside")
             .map(AsciiString::of)
             .toList();

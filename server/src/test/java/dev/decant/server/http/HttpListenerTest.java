@@ -103,6 +103,15 @@ class HttpListenerTest {
     }
 
     @Test
+    void aKeyThatAProxyHasChangedIsRefused() throws IOException {
+        String named = " HTTP/1.1\r\n" + TOKEN + "Decant-Key-Digest: " + Tokens.digestOf("p//é") + "\r\n\r\n";
+
+        assertThat(ask("GET /name/p%2F%2F%C3%A9" + named).status()).isEqualTo(200);
+        assertThat(ask("GET /name/p/%C3%A9" + named).status()).isEqualTo(400);
+        assertThat(ask("GET /probe" + named).status()).isEqualTo(400);
+    }
+
+    @Test
     void anAbsoluteTargetIsNotRoutedByItsQueryOrFragment() throws IOException {
         assertThat(ask(get("http://host?x=/name/a")).status())
                 .isEqualTo(ask(get("/?x=/name/a")).status())
