@@ -29,6 +29,7 @@ import dev.decant.server.monitoring.SiteReports;
 import dev.decant.server.port.UdpWakeupChannel;
 import dev.decant.store.call.BudgetAdvice;
 import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Charter;
 import dev.decant.wire.process.JsonLogs;
 import dev.decant.wire.process.LoggingEventListener;
 import dev.decant.wire.process.Meters;
@@ -220,6 +221,11 @@ public final class ServerProcess {
                 return;
             }
             if (!stopping) {
+                Charter charter = components.store().charters().known().orElseThrow();
+                components
+                        .settings()
+                        .siteRegistry()
+                        .include(charter.sites().stream().filter(charter::has).toList());
                 components.firstToken().start();
                 processRole.start();
             }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The sites, as one process knows them. One that has missed a retirement waits for more sites than it must, which is safe. One that
@@ -56,6 +57,18 @@ public final class SiteRegistry {
 
         this.remaining = List.copyOf(all);
         this.known = new SiteFacts(site, remaining, List.of());
+    }
+
+    /**
+     * Counts the sites that the store has, in its order, before the process does any work. A configuration may have left one out, and
+     * a move would then purge what that site still writes to.
+     */
+    public void include(List<String> ofTheStore) {
+        List<String> all = Stream.concat(ofTheStore.stream(), known.all().stream())
+                .distinct()
+                .toList();
+        known = new SiteFacts(known.site(), all, known.facts());
+        learn(List.of());
     }
 
     /** The sites that this one has agreed to retire, for a process that keeps no registry. */
