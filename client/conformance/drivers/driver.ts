@@ -58,7 +58,7 @@ async function make(decant: Decant, call: Call): Promise<unknown> {
   const feed = decant.feed(table);
   switch (call.call) {
     case "get":
-      return result((await documents.get(key, call)) ?? {});
+      return result((await documents.get(key, { atLeast: call.atLeast, waitMs: call.waitMs })) ?? {});
     case "put":
       return { version: await documents.put(key, doc, { ifMatch, ifAbsent, ttlMs }) };
     case "patch":
@@ -72,8 +72,10 @@ async function make(decant: Decant, call: Call): Promise<unknown> {
     }
     case "batch":
       return (await decant.batch(call.ops.map((it) => ({ table, tableId, ...it }) as Op))).map(result);
-    case "list":
-      return (await all(documents.list(call.prefix, { ...call, pageSize: 2 }))).map((it) => [it.key, it.doc]);
+    case "list": {
+      const listing = documents.list(call.prefix, { order: call.order, after: call.after, pageSize: 2 });
+      return (await all(listing)).map((it) => [it.key, it.doc]);
+    }
     case "scan": {
       const part = (_: unknown, segment: number) => all(documents.scan({ segment, segments, pageSize: 2 }));
       return (await Promise.all(Array.from({ length: segments }, part)))
@@ -100,7 +102,8 @@ async function make(decant: Decant, call: Call): Promise<unknown> {
 let client: Decant | undefined;
 for await (const line of createInterface({ input: process.stdin })) {
   const call: Call = JSON.parse(line);
-  if (call.call === "connect") client = new Decant(call);
+  const { servers, token, site, attempts, timeoutMs } = call;
+  if (call.call === "connect") client = new Decant({ servers, token, site, attempts, timeoutMs });
   const outcome = call.call === "connect" ? null : await make(client as Decant, call).catch(failure);
   console.log(JSON.stringify(outcome ?? null));
 }
