@@ -263,6 +263,10 @@ final class EarlierCopies {
 
     /** Nothing is promised of a removed node. A drained one counts, as it may have been given replicas since. */
     CompletableFuture<List<Holder>> remaining(List<Holder> holders) {
+        return remaining(store, holders);
+    }
+
+    static CompletableFuture<List<Holder>> remaining(StoreClient store, List<Holder> holders) {
         return select(
                 holders,
                 holder -> store.nodes()

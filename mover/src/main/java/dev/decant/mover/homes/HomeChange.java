@@ -3,6 +3,7 @@ package dev.decant.mover.homes;
 import dev.decant.mover.agreement.BarrierRepair;
 import dev.decant.mover.agreement.RepairRequests;
 import dev.decant.mover.config.Settings;
+import dev.decant.mover.groups.LastWrites;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Fact;
@@ -11,6 +12,7 @@ import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableHome;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
@@ -32,6 +34,8 @@ import java.util.function.Supplier;
  *   <li>Every site yields to a claim: it shakes hands with its servers, and finishes the rounds that they have left open.
  *   <li>Once all have, the claim's site has the table repaired, and opens the claim. It does that again if it loses a host.
  * </ol>
+ *
+ * <p>Any other site that has lost its host takes the last step too, before it patches again.
  */
 final class HomeChange {
     /** What all changes of a mover share. */
@@ -42,6 +46,7 @@ final class HomeChange {
             GuestHome guest,
             Rounds rounds,
             Function<String, CompletableFuture<Void>> handshake,
+            LastWrites lastWrites,
             Supplier<BarrierRepair> repairs) {}
 
     /** What a repair is to end with. One that began before any of this was true may have missed a write. */
@@ -55,6 +60,8 @@ final class HomeChange {
     /** At most one. It is kept between the steps, as a barrier behind a backlog passes only if it keeps its first marks. */
     private final Map<Goal, BarrierRepair> repair = new HashMap<>();
 
+    private String lastAwaited = "";
+
     HomeChange(Setting setting, String table) {
         this.setting = setting;
         this.settings = setting.settings;
@@ -64,6 +71,24 @@ final class HomeChange {
 
     /** Whether the facts leave this site anything to do. */
     static CompletableFuture<Boolean> isDue(Setting setting, TableFacts facts) {
+        return isDueForHome(setting, facts)
+                .thenCompose(is -> is ? CompletableFuture.completedFuture(true) : isDueAsGuest(setting, facts));
+    }
+
+    private static CompletableFuture<Boolean> isDueAsGuest(Setting setting, TableFacts facts) {
+        Settings settings = setting.settings;
+        List<String> retired = settings.retiredSites();
+        Optional<TableIncarnation> current = facts.current();
+        if (retired.isEmpty() || current.isEmpty() || !setting.ports.level().hasReached(FormatLevel.V4)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return setting.guest
+                .hostsOf(current.get().storages(settings.sites()))
+                .thenApply(hosts ->
+                        !facts.homeOf(current.get()).hasOutlived(settings.site(), GuestHome.lost(hosts, retired)));
+    }
+
+    private static CompletableFuture<Boolean> isDueForHome(Setting setting, TableFacts facts) {
         Settings settings = setting.settings;
         Optional<TableIncarnation> current = facts.current();
         TableHome home = current.map(facts::homeOf).orElse(TableHome.NONE);
@@ -123,20 +148,27 @@ final class HomeChange {
         HomeClaim claim = home.latest();
         if (settings.retiredSites().contains(claim.site())) {
             // Without a primary, a creation whose home lives may still win.
-            return incarnation.primary().isEmpty()
-                    ? Async.done()
-                    : setting.claims.make(facts, incarnation, settings.site());
+            return incarnation.primary().isPresent() && settings.sites().get(0).equals(settings.site())
+                    ? setting.claims.make(facts, incarnation, settings.site())
+                    : catchUpAsGuest(facts, incarnation);
         }
         List<String> awaited = home.isOpen() ? List.of() : home.awaited(settings.sites());
         if (awaited.contains(settings.site())) {
             return yieldTo(claim, incarnation.number(), home);
         }
         if (!claim.site().equals(settings.site())) {
-            return Async.done();
+            return catchUpAsGuest(facts, incarnation);
         }
         return awaited.isEmpty() || !Safeguard.HOME_AWAITS_EVERY_SITE.holds()
-                ? open(claim, incarnation.number())
+                ? open(claim, incarnation.number(), Event.HOME_OPENED)
                 : catalog.settle(table);
+    }
+
+    private CompletableFuture<Void> catchUpAsGuest(TableFacts facts, TableIncarnation incarnation) {
+        return isDueAsGuest(setting, facts)
+                .thenCompose(isDue -> isDue && incarnation.primary().isPresent()
+                        ? open(TableHome.claimOfGuest(settings.site()), incarnation.number(), Event.GUEST_CAUGHT_UP)
+                        : Async.done());
     }
 
     /**
@@ -163,14 +195,14 @@ final class HomeChange {
     }
 
     /** A repair leaves every site with all that any has, also of a retired site's last writes, and through any move. */
-    private CompletableFuture<Void> open(HomeClaim claim, int incarnation) {
+    private CompletableFuture<Void> open(HomeClaim claim, int incarnation, Event event) {
         Goal goal = new Goal(
                 new Fact.OfHome(incarnation, claim, Fact.OfHome.Stage.OPENED, settings.retiredSites()),
                 settings.sites());
         return tryToRepair(goal)
                 .thenCompose(isDone -> isDone && goal.sites.equals(settings.sites())
                         ? catalog.record(table, List.of(goal.opened))
-                                .thenRun(() -> setting.ports.events().record(Event.HOME_OPENED, table, claim.site()))
+                                .thenRun(() -> setting.ports.events().record(event, table, claim.site()))
                         : Async.done());
     }
 
@@ -180,14 +212,35 @@ final class HomeChange {
             return CompletableFuture.completedFuture(true);
         }
         repair.keySet().retainAll(List.of(goal));
-        int[] tries = {0};
-        return repair.computeIfAbsent(goal, first -> setting.repairs.get())
-                .run("for its home", Optional.of(List.of(table)), () -> tries[0]++ == 0)
-                .thenApply(state -> {
-                    if (state != RepairRequests.State.RUNNING) {
-                        repair.clear();
+        // The repair's barriers take their marks only afterwards, and so bring this site what was gathered in another.
+        return (repair.isEmpty() ? gatherLastWrites(goal) : Async.done()).thenCompose(gathered -> {
+            int[] tries = {0};
+            return repair.computeIfAbsent(goal, first -> setting.repairs.get())
+                    .run("for its home", Optional.of(List.of(table)), () -> tries[0]++ == 0)
+                    .thenApply(state -> {
+                        if (state != RepairRequests.State.RUNNING) {
+                            repair.clear();
+                        }
+                        return state == RepairRequests.State.DONE;
+                    });
+        });
+    }
+
+    /** By every site's facts, as the retired one may have told only one of them of an order. */
+    private CompletableFuture<Void> gatherLastWrites(Goal goal) {
+        if (goal.opened.sites().isEmpty()) {
+            return Async.done();
+        }
+        return catalog.settle(table)
+                .thenCompose(facts -> facts.current()
+                        .map(it -> setting.lastWrites.gather(table, it, goal.sites))
+                        .orElseGet(Async::done))
+                .whenComplete((gathered, failure) -> {
+                    String awaited = failure == null ? "" : String.valueOf(Async.cause(failure).getMessage());
+                    if (!awaited.isEmpty() && !awaited.equals(lastAwaited)) {
+                        setting.ports.events().record(Event.LAST_WRITES_AWAITED, table, awaited);
                     }
-                    return state == RepairRequests.State.DONE;
+                    lastAwaited = awaited;
                 });
     }
 }

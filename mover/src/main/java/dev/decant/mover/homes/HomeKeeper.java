@@ -4,10 +4,12 @@ import dev.decant.mover.agreement.BarrierRepair;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
+import dev.decant.mover.groups.LastWrites;
 import dev.decant.mover.membership.MoverMembership;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.documents.TableViews;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.rounds.Rounds;
 import dev.decant.protocol.support.Async;
@@ -52,6 +54,7 @@ public final class HomeKeeper {
             MoverMembership membership,
             StoreClient store,
             Function<String, CompletableFuture<Void>> handshake,
+            LastWrites lastWrites,
             Supplier<BarrierRepair> repairs) {
         this.ports = ports;
         this.settings = settings;
@@ -65,6 +68,7 @@ public final class HomeKeeper {
                 new GuestHome(store.directory(), settings.site()),
                 new Rounds(ports, limits, store.ballots(), TableViews.byReading(catalog::load, settings.site())),
                 handshake,
+                lastWrites,
                 repairs);
         this.stepping = new PeriodicTask(ports, limits::lately, this::step);
         this.scanning = new PeriodicTask(ports, limits::lately, this::scan);
@@ -124,7 +128,8 @@ public final class HomeKeeper {
     }
 
     private CompletableFuture<Void> scan() {
-        if (scannedAfter.equals(settings.retiredSites())) {
+        // Below that level no table has a home, and nothing about one may be written.
+        if (scannedAfter.equals(settings.retiredSites()) || !ports.level().hasReached(FormatLevel.V4)) {
             return Async.done();
         }
         scannedAfter = settings.retiredSites();

@@ -84,6 +84,20 @@ public record TableHome(String first, List<Fact.OfHome> facts) {
                 || ofLatest(Fact.OfHome.Stage.OPENED).anyMatch(it -> it.sites().containsAll(retired));
     }
 
+    /** The same for any site, which then may patch. One that is not the home says so under {@link #claimOfGuest}. */
+    public boolean hasOutlived(String site, List<String> retired) {
+        return retired.isEmpty()
+                || facts.stream()
+                        .anyMatch(it -> it.stage() == Fact.OfHome.Stage.OPENED
+                                && it.claim().site().equals(site)
+                                && it.sites().containsAll(retired));
+    }
+
+    /** No release takes it for a claim to be the home, unless the table was created with that home. */
+    public static HomeClaim claimOfGuest(String site) {
+        return new HomeClaim(0, site);
+    }
+
     private Stream<Fact.OfHome> ofLatest(Fact.OfHome.Stage stage) {
         HomeClaim latest = latest();
         return facts.stream().filter(it -> it.stage() == stage && it.claim().equals(latest));

@@ -82,6 +82,10 @@ public enum Event {
     TABLE_REPAIRED,
     /** The detail is the site that now decides the table's conditions. */
     HOME_OPENED,
+    /** This site takes patches of the table again, though its host is retired. */
+    GUEST_CAUGHT_UP,
+    /** After a retirement, the table's conditions or a guest's patches wait. The detail says for which node. */
+    LAST_WRITES_AWAITED,
     SITE_FENCED,
     SITE_STOPPED,
     LEVEL_RAISED,

@@ -70,6 +70,7 @@ public final class LoggingEventListener implements EventListener {
                     REPLICAS_DIFFERED -> Level.ERROR;
             case LEASE_LAPSED, HANDSHAKE_OUTWAITED, STEP_FAILED, ORDER_VOID, PRUNING_FAILED, BUCKET_UNCLAIMED ->
                 Level.WARN;
+            case LAST_WRITES_AWAITED -> Level.WARN;
             case READ_REPAIRED,
                     REQUEST_REPEATED,
                     LOAD_OVERTAKEN,
