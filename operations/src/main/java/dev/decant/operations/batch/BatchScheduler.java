@@ -146,7 +146,8 @@ public final class BatchScheduler implements BatchGate {
 
     @Override
     public boolean isOutsideWindow(Order order) {
-        return gate.isOutsideWindow(order.origin());
+        // A cancel has its batch's author too, and may be all that stands between a table and a dead destination.
+        return order.kind() == Order.Kind.MOVE && gate.isOutsideWindow(order.origin());
     }
 
     @Override
