@@ -8,6 +8,7 @@ import dev.decant.protocol.documents.RequestListener;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,7 +86,7 @@ public final class TableUsage implements RequestListener {
         this.period = period;
         this.tables = RateBoard.ofTables(ports, settings.limits(), server);
         this.tokens = new RateBoard(ports, settings.limits(), "token-rates", server);
-        this.lastUses = new LastUses(ports, clock);
+        this.lastUses = new LastUses(ports, clock, period);
         this.publishing = new PeriodicTask(ports, period, this::publish);
         this.random = new SplittableRandom(server.hashCode());
         this.sinceNanos = ports.loop().nanos();
@@ -118,18 +119,27 @@ public final class TableUsage implements RequestListener {
         return tokens;
     }
 
+    /** For a server that stops. */
+    public CompletableFuture<Void> publishLastUses() {
+        long now = clock.getAsLong();
+        noteLastUses(uses, now);
+        return uses.isEmpty() ? Async.done() : lastUses.publish(now);
+    }
+
+    private void noteLastUses(Map<String, Use> some, long now) {
+        long nanos = ports.loop().nanos();
+        some.forEach((table, use) -> lastUses.note(table, now - (nanos - use.lastNanos) / 1000));
+    }
+
     private CompletableFuture<Void> publish() {
         Map<String, Use> ended = uses;
         long now = clock.getAsLong();
         long nanos = ports.loop().nanos();
-        long began = now - (nanos - sinceNanos) / 1000;
         double seconds = Math.max(1e-3, (nanos - sinceNanos) / 1e9);
         uses = new HashMap<>();
         sinceNanos = nanos;
-        ended.forEach((table, use) -> {
-            tables.count(table, use.requests, 0, 0);
-            lastUses.note(table, began, now - (nanos - use.lastNanos) / 1000);
-        });
+        ended.forEach((table, use) -> tables.count(table, use.requests, 0, 0));
+        noteLastUses(ended, now);
         // A table that needs splitting or warming may be far from the busiest.
         Set<String> cold = settings.placements().all().stream()
                 .filter(Placement::cold)
@@ -142,8 +152,8 @@ public final class TableUsage implements RequestListener {
         return CompletableFuture.allOf(
                 tables.publish(watched),
                 tokens.publish(Set.of()),
-                lastUses.publish(now, period.get())
-                        .thenCompose(upTo -> ports.metadata()
+                lastUses.publish(now)
+                        .thenCompose(published -> ports.metadata()
                                 .write(
                                         UsageReport.PARTITION.keptFor(period.get()
                                                 .multipliedBy(3)
@@ -151,7 +161,7 @@ public final class TableUsage implements RequestListener {
                                         List.of(new MetadataRow(
                                                 server,
                                                 now,
-                                                new UsageReport(Math.max(0, now - upTo), samples).toBytes())))));
+                                                new UsageReport(0, samples).toBytes())))));
     }
 
     private static List<String> busiest(Map<String, Use> all, ToDoubleFunction<Use> by) {

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * What one server says each period beside its rates. The row soon fades, so a site that has none is not heard from.
  *
- * @param lagMicros how long before the row's stamp it had published every use
+ * @param lagMicros how long before the row's stamp it had published every use. Only earlier releases lag
  */
 record UsageReport(long lagMicros, List<Sampled> tables) {
     static final MetadataPartition PARTITION = MetadataPartition.everywhere("usage");

@@ -38,6 +38,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Policies, and the plans that they apply, on the production roles. */
 class PolicyTest {
@@ -155,23 +156,52 @@ class PolicyTest {
         fleet.await(ofMinutes(1), () -> lastRun("p").moves().size() == tables.size());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void manyFirstUsesAtOnceCountEvenIfTheirServerThenDies(boolean dies) {
+        List<String> tables = Fleet.names("t", 400);
+        fleet.create(tables, "hot", "", 0);
+        fleet.world.runFor(ofMinutes(3));
+        fleet.ask(WEST, server -> Async.map(tables, it -> server.documents().get(TableRef.named(it), Key.of("k"))));
+        fleet.world.runFor(ofSeconds(2));
+        if (dies) {
+            fleet.deployment.serversOf(WEST).get(0).machine().crash();
+            fleet.deployment.serversOf(WEST).get(0).restart();
+        }
+        set(EAST, policy("p", ARCHIVE));
+        fleet.world.runFor(IDLE.minusSeconds(5));
+
+        assertThat(fleet.ordered).isEmpty();
+        fleet.await(ofMinutes(3), () -> !fleet.ordered.isEmpty());
+    }
+
+    @Test
+    void aCancelWaitsForNoWindow() {
+        fleet.create(List.of("t"), "hot", "", 1000);
+        fleet.cap(100_000);
+        set(EAST, with(policy("p", ARCHIVE), Optional.of(windowInThreeMinutes()), Optional.empty(), false));
+        fleet.await(ofMinutes(4), () -> !fleet.ordered.isEmpty());
+        fleet.world.runFor(ofSeconds(70));
+        MoveStatus stopped = fleet.table("t").move().orElseThrow();
+        assertThat(stopped.waitingFor().orElseThrow()).contains("window");
+
+        fleet.ask(EAST, server -> server.batches().cancel("policy.p.1"));
+
+        fleet.await(ofMinutes(1), () -> fleet.table("t").move().orElseThrow().step() == Step.PURGED);
+        assertThat(fleet.shapeOf("t")).isEqualTo("hot/1");
+    }
+
+    private DailyWindow windowInThreeMinutes() {
+        long micros = fleet.ask(EAST, server -> CompletableFuture.completedFuture(server.traffic().micros()));
+        int minute = (int) (micros / 60_000_000 % 1440);
+        return new DailyWindow((minute + 3) % 1440, (minute + 4) % 1440);
+    }
+
     @Test
     void outsideItsWindowNothingBeginsAndACopyWaits() {
         fleet.create(List.of("t"), "hot", "", 1000);
         fleet.cap(100_000);
-        int minute = (int) (fleet.ask(
-                        EAST,
-                        server -> CompletableFuture.completedFuture(
-                                server.traffic().micros()))
-                / 60_000_000
-                % 1440);
-        set(
-                EAST,
-                with(
-                        policy("p", ARCHIVE),
-                        Optional.of(new DailyWindow((minute + 3) % 1440, (minute + 4) % 1440)),
-                        Optional.empty(),
-                        false));
+        set(EAST, with(policy("p", ARCHIVE), Optional.of(windowInThreeMinutes()), Optional.empty(), false));
         fleet.world.runFor(ofSeconds(100));
         assertThat(lastRun("p").skipped())
                 .singleElement()
