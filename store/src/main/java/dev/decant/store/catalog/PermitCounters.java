@@ -31,10 +31,17 @@ public final class PermitCounters {
     }
 
     public CompletableFuture<Drawn> draw(Draw draw) {
+        return draw(draw, 1);
+    }
+
+    /** For one of so many counters that share the rate evenly. */
+    CompletableFuture<Drawn> draw(Draw draw, int counters) {
         long now = loop.nanos();
-        Left last = byToken.getOrDefault(draw.token(), new Left(draw.rate(), now));
-        double earned = (double) draw.rate() * (now - last.nanos) / NANOS;
-        double left = Math.min(draw.rate(), last.permits + earned + draw.returned()) - draw.owed();
+        double rate = (double) draw.rate() / counters;
+        double most = Math.max(1, rate);
+        Left last = byToken.getOrDefault(draw.token(), new Left(most, now));
+        double earned = rate * (now - last.nanos) / NANOS;
+        double left = Math.min(most, last.permits + earned + draw.returned()) - draw.owed();
         long given = left < 1 ? 0 : Math.max(draw.needed(), Math.min((long) left, draw.needed() + draw.wanted()));
         left -= given;
         byToken.put(draw.token(), new Left(left, now));
@@ -42,6 +49,6 @@ public final class PermitCounters {
             byToken.remove(byToken.keySet().iterator().next());
         }
         return CompletableFuture.completedFuture(
-                new Drawn(given, left < 1 ? (long) Math.ceil((1 - left) * NANOS / draw.rate()) : 0));
+                new Drawn(given, left < 1 ? (long) Math.ceil((1 - left) * NANOS / rate) : 0));
     }
 }
