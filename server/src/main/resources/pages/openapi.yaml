@@ -1450,6 +1450,8 @@ paths:
       operationId: drainNode
       summary: Move all replicas off a node
       x-role: operator
+      parameters:
+        - {name: after, in: query, description: "For a dry run: nodes that would be drained first, separated by commas.", schema: {type: string}}
       responses:
         "200":
           description: What a dry run would do.

@@ -80,6 +80,8 @@ class MachinesIT {
 
         assertThat(decant("node drain --dry-run " + node(1)).exits(ExitCode.OK).out())
                 .startsWith("Would drain");
+        refused("node drain --dry-run " + node(1) + " " + node(2), "nowhere-to-go");
+        refused("node drain " + node(1) + " " + node(2), "nowhere-to-go");
         assertThat(shown(1).stage()).isEqualTo("settled");
         decant("node drain --wait " + node(1)).exits(ExitCode.OK);
         assertThat(dir.resolve("data").resolve(node(1)).resolve("replicas")).isEmptyDirectory();

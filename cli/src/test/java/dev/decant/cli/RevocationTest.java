@@ -2,6 +2,7 @@ package dev.decant.cli;
 
 import static dev.decant.cli.terminal.ExitCode.OK;
 import static dev.decant.cli.terminal.ExitCode.REFUSED;
+import static dev.decant.cli.terminal.ExitCode.UNREACHABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,7 +61,7 @@ class RevocationTest {
         Stream.of(east, west, south).forEach(it -> it.valid.add("a"));
         west.isDown = true;
 
-        JsonNode result = revoke("shop", "--json").exits(OK).json();
+        JsonNode result = revoke("shop", "--json").exits(UNREACHABLE).json();
         assertThat(result.path("id").asText()).isEqualTo("a");
         assertThat(result.path("everywhere").asBoolean(true)).isFalse();
         assertThat(result.path("unreached").fieldNames()).toIterable().containsExactly("west");

@@ -55,6 +55,12 @@ public final class Machines {
         return change(Request.post("nodes", name, "drain"));
     }
 
+    /** What {@link #drain} would do once those other nodes are being drained. It changes nothing. */
+    public Call<Change> rehearseDrain(String name, List<String> after) {
+        return dryRun().change(Request.post("nodes", name, "drain")
+                .query("after", after.isEmpty() ? null : String.join(",", after)));
+    }
+
     /**
      * For good. Refused unless the node is drained or down.
      *

@@ -40,6 +40,11 @@ final class DiffVerb implements Callable<Integer> {
     private long room = Runtime.getRuntime().maxMemory() / 2;
     private long equal;
 
+    /** For each key whose records differ, the first. An import with {@code --if-absent} stores that one. */
+    private final Map<String, JsonDigest> firstOfRepeated = new HashMap<>();
+
+    private long withFirstRecord;
+
     private record Differences(List<String> missing, List<String> extra, List<String> different, long equal) {}
 
     @Override
@@ -60,17 +65,25 @@ final class DiffVerb implements Callable<Integer> {
                                 found.missing.size(),
                                 found.extra.size(),
                                 found.different.size()));
+        if (withFirstRecord > 0) {
+            session.terminal()
+                    .note(("The file repeats %s of the different keys. The table has their first records, as after an import with"
+                                    + " --if-absent, and this compares their last.")
+                            .formatted(withFirstRecord));
+        }
         boolean isSame = found.missing.isEmpty() && found.extra.isEmpty() && found.different.isEmpty();
         return (isSame ? ExitCode.OK : ExitCode.FAILED).code();
     }
 
-    /** The last record of a key counts, as in an import. */
+    /** The last record of a key counts, as in a plain import. */
     private Map<String, JsonDigest> read(Table table) throws IOException {
         Map<String, JsonDigest> expected = new HashMap<>();
         try (DocumentSource source = records.open(table, part, null)) {
             for (Line line = source.next(); line != null; line = source.next()) {
                 String key = requireNonNull(line.document().key());
-                if (expected.put(key, JsonDigest.of(line.document().json())) == null) {
+                JsonDigest digest = JsonDigest.of(line.document().json());
+                JsonDigest earlier = expected.put(key, digest);
+                if (earlier == null || (!earlier.equals(digest) && firstOfRepeated.putIfAbsent(key, earlier) == null)) {
                     makeRoomFor(key);
                 }
             }
@@ -94,6 +107,7 @@ final class DiffVerb implements Callable<Integer> {
                             equal++;
                         } else {
                             different.add(key);
+                            withFirstRecord += JsonDigest.of(document.json()).equals(firstOfRepeated.get(key)) ? 1 : 0;
                         }
                     }
                     session.terminal().progress("comparing", tally.total().toString());

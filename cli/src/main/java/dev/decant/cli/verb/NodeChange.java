@@ -33,9 +33,14 @@ record NodeChange(
     private static final Duration TIME_TO_HEAR = Duration.ofSeconds(10);
 
     void run(ChangeSession session, ProgressWatcher.IfAsked watch) {
+        run(session, watch, (machines, name) -> call.apply(machines.dryRun(), name));
+    }
+
+    /** @param rehearsal every node passes it before the first is changed */
+    void run(ChangeSession session, ProgressWatcher.IfAsked watch, BiFunction<Machines, String, Call<Machines.Change>> rehearsal) {
         Machines machines = session.client().machines();
         List<Machines.Change> planned = names.stream()
-                .map(it -> call.apply(machines.dryRun(), it).execute())
+                .map(it -> rehearsal.apply(machines, it).execute())
                 .toList();
         if (!session.proceedsTo(verb + " " + String.join(" and ", names) + ", and " + effectOf(planned))) {
             return;

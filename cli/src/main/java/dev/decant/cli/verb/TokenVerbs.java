@@ -82,7 +82,7 @@ public final class TokenVerbs {
     }
 
     @Command(description = "Revoke a token for good, also in sites that are cut off from this one.")
-    void revoke(
+    int revoke(
             @Parameters(paramLabel = "TOKEN", description = "Its id, or a name, which revokes all that have it.")
                     String which,
             @Mixin ChangeSession.Destructive change) {
@@ -91,9 +91,12 @@ public final class TokenVerbs {
                 .map(it -> "the %s token %s (%s)".formatted(it.role(), it.name(), it.id()))
                 .distinct()
                 .collect(Collectors.joining(" and "));
-        if (change.proceedsTo("revoke " + tokens + " for good")) {
-            change.show(revocation.perform(), Revocation.Result::toString);
+        if (!change.proceedsTo("revoke " + tokens + " for good")) {
+            return ExitCode.OK.code();
         }
+        Revocation.Result result = revocation.perform();
+        change.show(result, Revocation.Result::toString);
+        return (result.unreached().isEmpty() ? ExitCode.OK : ExitCode.UNREACHABLE).code();
     }
 
     static boolean isValidAs(String name, Token token) {

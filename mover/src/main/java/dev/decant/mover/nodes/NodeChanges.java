@@ -217,7 +217,12 @@ public final class NodeChanges {
     }
 
     public CompletableFuture<Change> drain(String name) {
-        return surveyed(name, this::examineWithArrivals, (survey, node) -> {
+        return drain(name, List.of());
+    }
+
+    /** @param after the nodes that are to be drained first, and so cannot take this one's replicas */
+    public CompletableFuture<Change> drain(String name, List<String> after) {
+        return surveyed(name, site -> examineWithArrivals(site).thenApply(it -> draining(it, after)), (survey, node) -> {
             if (survey.stageOf(node).isRemoved()) {
                 throw wasRemoved(node);
             }
@@ -252,6 +257,14 @@ public final class NodeChanges {
             }
             return change;
         });
+    }
+
+    private static SiteSurvey draining(SiteSurvey survey, List<String> names) {
+        SiteSurvey after = survey;
+        for (NodeRef node : openIn(survey)) {
+            after = names.contains(node.name()) ? after.with(node, Standing.Stage.DRAINING) : after;
+        }
+        return after;
     }
 
     /** @param acceptsLoss the operator's word that no join need wait for the node, though it may have the last copy of a write */

@@ -30,6 +30,7 @@ public record NodeRoutes(Ports ports, Settings settings, NodeMonitor monitor, No
         implements RouteGroup {
     static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,127}";
     static final String DRY_RUN = "dryRun";
+    private static final String AFTER = "after";
     private static final String ACCEPT_LOSS = "acceptLoss";
     private static final Duration PATIENCE_FOR_TRENDS = Duration.ofMillis(300);
 
@@ -85,8 +86,8 @@ public record NodeRoutes(Ports ports, Settings settings, NodeMonitor monitor, No
         routes.put("/v1/nodes/{name}", Role.OPERATOR, call -> change(call, name -> changes.add(wanted(call, name))))
                 .withQuery(DRY_RUN)
                 .actingOnEveryRepeat();
-        routes.post("/v1/nodes/{name}/drain", Role.OPERATOR, call -> change(call, changes::drain))
-                .withQuery(DRY_RUN)
+        routes.post("/v1/nodes/{name}/drain", Role.OPERATOR, call -> change(call, name -> changes.drain(name, drainedFirst(call))))
+                .withQuery(DRY_RUN, AFTER)
                 .withoutBody()
                 .actingOnEveryRepeat();
         routes.delete(
@@ -95,6 +96,14 @@ public record NodeRoutes(Ports ports, Settings settings, NodeMonitor monitor, No
                         call -> change(call, name -> changes.remove(name, flag(call, ACCEPT_LOSS))))
                 .withQuery(DRY_RUN, ACCEPT_LOSS)
                 .actingOnEveryRepeat();
+    }
+
+    private static List<String> drainedFirst(ApiCall call) {
+        Optional<String> names = call.query(AFTER);
+        if (names.isPresent() && !flag(call, DRY_RUN)) {
+            throw Problem.invalid("invalid-query", "give after only with dryRun");
+        }
+        return names.map(it -> List.of(it.split(","))).orElse(List.of());
     }
 
     private static NodeRef wanted(ApiCall call, String name) {
