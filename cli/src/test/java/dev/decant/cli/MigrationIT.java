@@ -153,10 +153,13 @@ class MigrationIT {
     @Test
     void aDiffSaysWhenAKeyDiffersOnlyBecauseItsFileRepeatsIt(LocalCluster cluster) throws IOException {
         create(cluster, "repeated");
-        Path file = Files.write(folder.resolve("repeats.jsonl"), List.of("{\"id\":\"a\",\"n\":1}", "{\"id\":\"a\",\"n\":2}"));
+        Path file = Files.write(
+                folder.resolve("repeats.jsonl"), List.of("{\"id\":\"a\",\"n\":1}", "{\"id\":\"a\",\"n\":2}"));
         Run.on(cluster, "doc import repeated %s --key id --if-absent", file).exits(OK);
 
-        assertThat(Run.on(cluster, "doc diff repeated %s --key id", file).exits(FAILED).err())
+        assertThat(Run.on(cluster, "doc diff repeated %s --key id", file)
+                        .exits(FAILED)
+                        .err())
                 .contains("The file repeats 1 of the different keys");
     }
 

@@ -37,7 +37,8 @@ public final class Documents {
     public Call<Optional<Document>> getAtLeast(String key, String version, Duration wait) {
         return read(
                 key,
-                Request.get("tables", table, "docs", key).naming(key)
+                Request.get("tables", table, "docs", key)
+                        .naming(key)
                         .query("tableId", tableId)
                         .query("atLeast", Objects.requireNonNull(version))
                         .waiting(wait));
@@ -68,7 +69,8 @@ public final class Documents {
     /** The same, under a condition. */
     public Call<String> patch(String key, String json, WriteOptions options) {
         byte[] content = Request.wellFormed(json).getBytes(UTF_8);
-        return write(key, Request.patch("tables", table, "docs", key).naming(key).content(content), options);
+        return write(
+                key, Request.patch("tables", table, "docs", key).naming(key).content(content), options);
     }
 
     /** Gives the version of the deletion, whether or not there was a document. */
@@ -132,7 +134,8 @@ public final class Documents {
     }
 
     private Call<String> write(String key, Request request, WriteOptions options) {
-        Request reserve = Request.post("tables", table, "reservations", key).naming(key).query("tableId", tableId);
+        Request reserve =
+                Request.post("tables", table, "reservations", key).naming(key).query("tableId", tableId);
         Request write = options.applyTo(request.query("tableId", tableId));
         return new Writes(transport.about(table, key)).single(reserve, write, () -> options.digestOf(write));
     }

@@ -89,7 +89,8 @@ public final class Rehearsal {
         HttpListener listener = rehearsal.listenerFor(loop, routes);
         return listener.listen(loop.netty(), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls)
                 .thenCompose(address -> CompletableFuture.runAsync(() -> rehearsal.ask(address), Rehearsal::runAside)
-                        .whenCompleteAsync((done, failure) -> Async.detach(listener.drain(Duration.ZERO, Duration.ZERO)), loop))
+                        .whenCompleteAsync(
+                                (done, failure) -> Async.detach(listener.drain(Duration.ZERO, Duration.ZERO)), loop))
                 .handle((done, failure) -> {
                     if (failure == null) {
                         LOG.atInfo().addKeyValue("requests", rehearsal.sent).log("rehearsed");

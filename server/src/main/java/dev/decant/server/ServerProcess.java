@@ -260,8 +260,8 @@ public final class ServerProcess {
         CompletableFuture<Void> lastAnswer = role == Role.SERVER
                 ? listener.drain(components.config().notice(), HttpListener.IDLE_CONNECTIONS_STAY)
                 : listener.drain(Duration.ZERO, Duration.ZERO);
-        return lastAnswer
-                .thenCompose(drained -> Async.bestEffort(CompletableFuture.allOf(processRole.stop(), health.stop()))
+        return lastAnswer.thenCompose(
+                drained -> Async.bestEffort(CompletableFuture.allOf(processRole.stop(), health.stop()))
                         .completeOnTimeout(null, GOODBYE_SECONDS, TimeUnit.SECONDS));
     }
 

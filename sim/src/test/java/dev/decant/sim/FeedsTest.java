@@ -186,6 +186,28 @@ class FeedsTest extends FeedSite {
     }
 
     @Test
+    void aPageWithoutRoomIsRefusedBeforeItWaitsForTheCatalogAndComesAgain() {
+        Feed feed = feedOf("hot");
+        put("hot", "k", 1);
+        FeedQuery query = new FeedQuery("crowded", "hot", 0, 1, 100, Duration.ZERO, bytes -> {
+            world.nodes()
+                    .nodesOf("catalog", 0)
+                    .forEach(it -> it.machine().pause(Duration.ofSeconds(2).toNanos()));
+            return false;
+        });
+        long began = world.timeline().now();
+
+        boolean isRefused = world.await(server.ask(role -> role.feeds()
+                .read(feed, query, () -> true)
+                .handle((page, failure) -> failure != null && Async.cause(failure) instanceof Overloaded)));
+
+        assertThat(isRefused).isTrue();
+        assertThat(Duration.ofNanos(world.timeline().now() - began)).isLessThan(Duration.ofSeconds(1));
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(world.await(read(feed)).changes()).hasSize(1);
+    }
+
+    @Test
     void aCallThatIsCutShortHasNotCaughtUp() {
         Feed feed = feedOf("hot");
         put("hot", "k", 1);

@@ -67,9 +67,10 @@ final class DiffVerb implements Callable<Integer> {
                                 found.different.size()));
         if (withFirstRecord > 0) {
             session.terminal()
-                    .note(("The file repeats %s of the different keys. The table has their first records, as after an import with"
-                                    + " --if-absent, and this compares their last.")
-                            .formatted(withFirstRecord));
+                    .note(
+                            ("The file repeats %s of the different keys. The table has their first records, as after an import with"
+                                            + " --if-absent, and this compares their last.")
+                                    .formatted(withFirstRecord));
         }
         boolean isSame = found.missing.isEmpty() && found.extra.isEmpty() && found.different.isEmpty();
         return (isSame ? ExitCode.OK : ExitCode.FAILED).code();

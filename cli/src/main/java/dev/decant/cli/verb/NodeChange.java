@@ -37,7 +37,10 @@ record NodeChange(
     }
 
     /** @param rehearsal every node passes it before the first is changed */
-    void run(ChangeSession session, ProgressWatcher.IfAsked watch, BiFunction<Machines, String, Call<Machines.Change>> rehearsal) {
+    void run(
+            ChangeSession session,
+            ProgressWatcher.IfAsked watch,
+            BiFunction<Machines, String, Call<Machines.Change>> rehearsal) {
         Machines machines = session.client().machines();
         List<Machines.Change> planned = names.stream()
                 .map(it -> rehearsal.apply(machines, it).execute())

@@ -59,7 +59,11 @@ public final class NodeVerbs {
             @Parameters(paramLabel = "NODE", arity = "1..*") List<String> names,
             @Mixin ProgressWatcher.IfAsked watch,
             @Mixin ChangeSession change) {
-        new NodeChange("drain", names, List.of("draining"), Optional.of("drained"), Machines::drain).run(change, watch, (machines, name) -> machines.rehearseDrain(name, names.subList(0, names.indexOf(name))));
+        new NodeChange("drain", names, List.of("draining"), Optional.of("drained"), Machines::drain)
+                .run(
+                        change,
+                        watch,
+                        (machines, name) -> machines.rehearseDrain(name, names.subList(0, names.indexOf(name))));
     }
 
     @Command(description = "Remove nodes that are drained or down, for good. Their replicas are rebuilt elsewhere.")

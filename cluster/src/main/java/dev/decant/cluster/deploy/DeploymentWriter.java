@@ -134,7 +134,9 @@ final class DeploymentWriter {
             boolean wasListed = lastListed.stream()
                     .flatMap(last -> last.processes().stream())
                     .anyMatch(last -> last.name().equals(it.name()));
-            if (wasListed && topology.sites().contains(it.site()) && !topology.retired().contains(it.site())) {
+            if (wasListed
+                    && topology.sites().contains(it.site())
+                    && !topology.retired().contains(it.site())) {
                 advice.add("%s on %s is left out: stop it, as no later change reaches it"
                         .formatted(it.name(), it.address()));
             }
@@ -142,9 +144,10 @@ final class DeploymentWriter {
         lastListed.stream()
                 .flatMap(last -> last.sites().stream())
                 .filter(site -> !topology.sites().contains(site))
-                .forEach(site -> advice.add(("site %s is left out, but if it has joined, it counts and moves wait for it:"
-                                + " put it back, or run decant site retire %s")
-                        .formatted(site, site)));
+                .forEach(site ->
+                        advice.add(("site %s is left out, but if it has joined, it counts and moves wait for it:"
+                                        + " put it back, or run decant site retire %s")
+                                .formatted(site, site)));
         addedSites.forEach(site -> advice.add(adviceOn(site)));
         return advice;
     }

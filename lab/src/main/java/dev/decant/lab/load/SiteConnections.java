@@ -94,7 +94,10 @@ public final class SiteConnections implements AutoCloseable {
     private final AtomicInteger turn = new AtomicInteger();
 
     public SiteConnections(TargetServers target, String name) {
-        this(target, name, Math.min(MOST_LOOPS, Integer.highestOneBit((Runtime.getRuntime().availableProcessors() + 1) / 2)));
+        this(
+                target,
+                name,
+                Math.min(MOST_LOOPS, Integer.highestOneBit((Runtime.getRuntime().availableProcessors() + 1) / 2)));
     }
 
     SiteConnections(TargetServers target, String name, int loopCount) {

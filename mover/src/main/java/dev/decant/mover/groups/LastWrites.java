@@ -1,7 +1,7 @@
 package dev.decant.mover.groups;
 
-import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.catalog.StoreClient;
@@ -36,10 +36,12 @@ public final class LastWrites {
                 incarnation.storages(sites),
                 1,
                 copy -> copies.forEachRemainingShard(
-                        copy, shard -> holdersOf(shard, sites)
+                        copy,
+                        shard -> holdersOf(shard, sites)
                                 .thenCompose(holders -> Async.map(
                                         holders,
-                                        holder -> EarlierCopies.naming(holder, hear(table, incarnation, holder, shard))))));
+                                        holder -> EarlierCopies.naming(
+                                                holder, hear(table, incarnation, holder, shard))))));
     }
 
     private CompletableFuture<List<Holder>> holdersOf(Shard shard, List<String> sites) {

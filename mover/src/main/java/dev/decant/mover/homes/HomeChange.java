@@ -236,7 +236,9 @@ final class HomeChange {
                         .map(it -> setting.lastWrites.gather(table, it, goal.sites))
                         .orElseGet(Async::done))
                 .whenComplete((gathered, failure) -> {
-                    String awaited = failure == null ? "" : String.valueOf(Async.cause(failure).getMessage());
+                    String awaited = failure == null
+                            ? ""
+                            : String.valueOf(Async.cause(failure).getMessage());
                     if (!awaited.isEmpty() && !awaited.equals(lastAwaited)) {
                         setting.ports.events().record(Event.LAST_WRITES_AWAITED, table, awaited);
                     }

@@ -43,16 +43,21 @@ public final class HomeGate implements TableViews {
 
     @Override
     public CompletableFuture<Held> hold(TableRef table) {
-        return views.hold(table).thenCompose(held -> hasCaughtUp(held.view()).thenCompose(has -> has
-                ? CompletableFuture.completedFuture(whileCaughtUp(held))
-                : looks.join(table.name(), table.name())
-                        .thenCompose(looked -> views.hold(table))
-                        .thenCompose(fresh -> hasCaughtUp(fresh.view()).thenApply(hasNow -> {
-                            if (!hasNow) {
-                                throw new Unavailable("patches and conditions wait for this site to take what the others have from its retired host" + FROM_EVERY_REPLICA);
-                            }
-                            return whileCaughtUp(fresh);
-                        }))));
+        return views.hold(table)
+                .thenCompose(held -> hasCaughtUp(held.view())
+                        .thenCompose(has -> has
+                                ? CompletableFuture.completedFuture(whileCaughtUp(held))
+                                : looks.join(table.name(), table.name())
+                                        .thenCompose(looked -> views.hold(table))
+                                        .thenCompose(fresh -> hasCaughtUp(fresh.view())
+                                                .thenApply(hasNow -> {
+                                                    if (!hasNow) {
+                                                        throw new Unavailable(
+                                                                "patches and conditions wait for this site to take what the others have from its retired host"
+                                                                        + FROM_EVERY_REPLICA);
+                                                    }
+                                                    return whileCaughtUp(fresh);
+                                                }))));
     }
 
     /** A round asks this after its read, which may have been the first to go to the next host. */
@@ -61,7 +66,8 @@ public final class HomeGate implements TableViews {
                 held.view(),
                 () -> held.stands()
                         .get()
-                        .thenCompose(stands -> stands ? hasCaughtUp(held.view()) : CompletableFuture.completedFuture(false)));
+                        .thenCompose(stands ->
+                                stands ? hasCaughtUp(held.view()) : CompletableFuture.completedFuture(false)));
     }
 
     /** Before that level, some movers do not catch up for a guest that is not the home. */
@@ -125,7 +131,8 @@ public final class HomeGate implements TableViews {
             List<String> awaited = home.awaited(settings.sites());
             return objecting(notYet(
                     awaited.isEmpty()
-                            ? site + ", the table's new home, to take what the other sites have" + (leaving().isEmpty() ? "" : FROM_EVERY_REPLICA)
+                            ? site + ", the table's new home, to take what the other sites have"
+                                    + (leaving().isEmpty() ? "" : FROM_EVERY_REPLICA)
                             : String.join(", ", awaited) + " to yield to " + site + ", the table's new home"));
         }
         return site.equals(settings.site()) ? objectionAtHome(view) : objecting(RequestRefused.notHome(site));
@@ -136,7 +143,8 @@ public final class HomeGate implements TableViews {
                 .thenCompose(lost -> objecting(
                         view.home().hasOutlived(lost) || !Safeguard.GUEST_HOME_CATCHES_UP.holds()
                                 ? null
-                                : notYet("the table's home to take what the other sites have from its retired host" + FROM_EVERY_REPLICA)));
+                                : notYet("the table's home to take what the other sites have from its retired host"
+                                        + FROM_EVERY_REPLICA)));
     }
 
     /**

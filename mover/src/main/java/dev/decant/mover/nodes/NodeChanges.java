@@ -222,41 +222,42 @@ public final class NodeChanges {
 
     /** @param after the nodes that are to be drained first, and so cannot take this one's replicas */
     public CompletableFuture<Change> drain(String name, List<String> after) {
-        return surveyed(name, site -> examineWithArrivals(site).thenApply(it -> draining(it, after)), (survey, node) -> {
-            if (survey.stageOf(node).isRemoved()) {
-                throw wasRemoved(node);
-            }
-            if (survey.stageOf(node).isLeaving()) {
-                return departure(survey, node);
-            }
-            if (survey.groupsOn(node).stream().anyMatch(it -> it.seats() < Group.FULL_SEATS)) {
-                throw conflict(
-                        "too-few-replicas",
-                        "a group on node %s has fewer than three replicas in a site, and cannot move without failing requests",
-                        name);
-            }
+        return surveyed(
+                name, site -> examineWithArrivals(site).thenApply(it -> draining(it, after)), (survey, node) -> {
+                    if (survey.stageOf(node).isRemoved()) {
+                        throw wasRemoved(node);
+                    }
+                    if (survey.stageOf(node).isLeaving()) {
+                        return departure(survey, node);
+                    }
+                    if (survey.groupsOn(node).stream().anyMatch(it -> it.seats() < Group.FULL_SEATS)) {
+                        throw conflict(
+                                "too-few-replicas",
+                                "a group on node %s has fewer than three replicas in a site, and cannot move without failing requests",
+                                name);
+                    }
 
-            if (!survey.groupsOn(node).isEmpty() && isLastOfAThirdRack(node, openIn(survey))) {
-                throw conflict(
-                        "nowhere-to-go",
-                        "node %s is the last of ring %s on rack %s, and its groups would be left on two racks. Add a node first",
-                        name,
-                        node.ring(),
-                        node.rack());
-            }
-            Change change = departure(survey.with(node, Standing.Stage.DRAINING), node);
-            if (change.stranded > 0) {
-                throw conflict(
-                        "nowhere-to-go",
-                        "%d replicas of node %s have nowhere to go. Each needs a node of ring %s in %s that is up, has room, and has no replica of"
-                                + " the same group, nor one in its rack if there are three racks. Add a node first",
-                        change.stranded,
-                        name,
-                        node.ring(),
-                        node.site());
-            }
-            return change;
-        });
+                    if (!survey.groupsOn(node).isEmpty() && isLastOfAThirdRack(node, openIn(survey))) {
+                        throw conflict(
+                                "nowhere-to-go",
+                                "node %s is the last of ring %s on rack %s, and its groups would be left on two racks. Add a node first",
+                                name,
+                                node.ring(),
+                                node.rack());
+                    }
+                    Change change = departure(survey.with(node, Standing.Stage.DRAINING), node);
+                    if (change.stranded > 0) {
+                        throw conflict(
+                                "nowhere-to-go",
+                                "%d replicas of node %s have nowhere to go. Each needs a node of ring %s in %s that is up, has room, and has no replica of"
+                                        + " the same group, nor one in its rack if there are three racks. Add a node first",
+                                change.stranded,
+                                name,
+                                node.ring(),
+                                node.site());
+                    }
+                    return change;
+                });
     }
 
     private static SiteSurvey draining(SiteSurvey survey, List<String> names) {

@@ -2,6 +2,7 @@ package dev.decant.operations.feeds;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * What one call asks of a feed.
@@ -9,8 +10,14 @@ import java.util.List;
  * @param reader who asks. No one of them gets all of a server's turns
  * @param scope see {@link Feed#scopeFor}
  * @param patience how long to wait for a first change
+ * @param room counts an answer of so many bytes until it is sent, or says that it does not fit
  */
-public record FeedQuery(String reader, String scope, int segment, int segments, int limit, Duration patience) {
+public record FeedQuery(
+        String reader, String scope, int segment, int segments, int limit, Duration patience, LongPredicate room) {
+    public FeedQuery(String reader, String scope, int segment, int segments, int limit, Duration patience) {
+        this(reader, scope, segment, segments, limit, patience, bytes -> true);
+    }
+
     /** A segment is a share of the groups. Positions are kept by group, so consumers may change their number at any time. */
     List<Long> shareOf(List<Long> groups) {
         return groups.subList(

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.Overloaded;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -216,7 +217,16 @@ final class FeedRead {
                 .thenCompose(passed -> readSome())
                 .thenCompose(read -> Async.repeatWhile(
                         () -> !gathered.isEmpty() && hasRoom() && !due.isEmpty() && roundsLeft[0]-- > 0,
-                        this::readSome));
+                        this::readSome))
+                .thenRun(this::takeRoom);
+    }
+
+    /** Before the turn ends, which has bounded the changes so far. The call may yet wait long for the catalog. */
+    private void takeRoom() {
+        if (!gathered.isEmpty() && !query.room().test(gathered.weight())) {
+            gathered.take();
+            throw new Overloaded("answers of feeds");
+        }
     }
 
     /** Not before the first groups have been read: a busy feed fills its answer from those, and need not ask the others at all. */

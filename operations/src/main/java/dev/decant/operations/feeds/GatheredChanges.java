@@ -9,6 +9,7 @@ import java.util.Map;
 /** The changes of one answer, each key once. */
 final class GatheredChanges {
     private static final long MOST_BYTES = 4 << 20;
+    private static final int BYTES_BESIDE_A_ROW = 256;
 
     private record Name(TableRef table, Key key) {}
 
@@ -33,6 +34,11 @@ final class GatheredChanges {
 
     int size() {
         return changes.size();
+    }
+
+    /** About what they take of the heap. */
+    long weight() {
+        return bytes + (long) BYTES_BESIDE_A_ROW * changes.size();
     }
 
     boolean isEmpty() {

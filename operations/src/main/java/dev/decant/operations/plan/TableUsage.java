@@ -158,10 +158,7 @@ public final class TableUsage implements RequestListener {
                                         UsageReport.PARTITION.keptFor(period.get()
                                                 .multipliedBy(3)
                                                 .plus(settings.limits().placementPoll())),
-                                        List.of(new MetadataRow(
-                                                server,
-                                                now,
-                                                new UsageReport(0, samples).toBytes())))));
+                                        List.of(new MetadataRow(server, now, new UsageReport(0, samples).toBytes())))));
     }
 
     private static List<String> busiest(Map<String, Use> all, ToDoubleFunction<Use> by) {

@@ -25,6 +25,9 @@ import java.util.regex.Pattern;
 /** Feeds of changed documents. A token with a prefix makes only feeds within it, and reads only its own tables of a wider one. */
 public record FeedRoutes(Feeds feeds, ReservationSecrets secrets, Renderer renderer) implements RouteGroup {
     private static final String PATH = "/v1/feeds/{name}";
+    /** The number of waiting calls bounds these, and a consumer that keeps up is then never refused. */
+    private static final int UNCOUNTED_BYTES = 8 << 10;
+
     private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9_.:-]{0,127}");
     private static final int ACK_BYTES = 1 << 20;
 
@@ -138,13 +141,20 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets, Renderer rende
                     String scope = feed.scopeFor(call.grant().prefix()).orElseThrow(() -> forbidden(call));
                     return feeds.read(
                             feed,
-                            new FeedQuery(call.grant().actor(), scope, segment, segments, limit, wait),
+                            new FeedQuery(
+                                    call.grant().actor(),
+                                    scope,
+                                    segment,
+                                    segments,
+                                    limit,
+                                    wait,
+                                    bytes -> bytes <= UNCOUNTED_BYTES || call.tryHold(Math.toIntExact(bytes))),
                             after,
                             call::mayGoOnWaiting);
                 })
                 .thenCompose(page -> call.confirmToken()
                         .thenCompose(stillValid -> new SignedAcks(secrets, nameIn(call)).seal(page.ack()))
-                        .thenCompose(ack -> renderer.reply(
+                        .thenCompose(ack -> renderer.replyOfHeld(
                                 call,
                                 page.changes().stream()
                                         .mapToLong(it -> Renderer.workOf(it.row()))

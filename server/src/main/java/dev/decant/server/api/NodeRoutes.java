@@ -86,7 +86,10 @@ public record NodeRoutes(Ports ports, Settings settings, NodeMonitor monitor, No
         routes.put("/v1/nodes/{name}", Role.OPERATOR, call -> change(call, name -> changes.add(wanted(call, name))))
                 .withQuery(DRY_RUN)
                 .actingOnEveryRepeat();
-        routes.post("/v1/nodes/{name}/drain", Role.OPERATOR, call -> change(call, name -> changes.drain(name, drainedFirst(call))))
+        routes.post(
+                        "/v1/nodes/{name}/drain",
+                        Role.OPERATOR,
+                        call -> change(call, name -> changes.drain(name, drainedFirst(call))))
                 .withQuery(DRY_RUN, AFTER)
                 .withoutBody()
                 .actingOnEveryRepeat();

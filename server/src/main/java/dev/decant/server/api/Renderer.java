@@ -20,6 +20,11 @@ public record Renderer(Aside aside) {
         if (bytes > Aside.ON_THE_LOOP_BYTES && !call.tryHold(Math.toIntExact(bytes))) {
             throw Problem.overloaded("reads of large patched documents");
         }
+        return replyOfHeld(call, bytes, render);
+    }
+
+    /** For rows that the call has counted already. */
+    CompletableFuture<Reply> replyOfHeld(ApiCall call, long bytes, Supplier<Reply> render) {
         return aside.run(bytes, render).whenComplete((reply, failure) -> call.letGo());
     }
 }

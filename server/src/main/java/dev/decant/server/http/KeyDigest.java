@@ -17,7 +17,10 @@ final class KeyDigest {
     /** @param key empty if the call has none, as when the key {@code ..} has led to another call */
     static void check(HttpHeaders headers, Supplier<Optional<String>> key) {
         String named = headers.get(HEADER);
-        if (named != null && key.get().filter(it -> Digests.of(it.getBytes(UTF_8)).equals(named)).isEmpty()) {
+        if (named != null
+                && key.get()
+                        .filter(it -> Digests.of(it.getBytes(UTF_8)).equals(named))
+                        .isEmpty()) {
             throw Problem.invalid(
                     "key-altered",
                     "the path does not have the key that Decant-Key-Digest names: set up the proxy in between to pass paths"

@@ -82,7 +82,8 @@ class DrainTest {
 
     @Test
     void everyConnectionThatWasMadeBeforeThePortClosedIsAnswered() throws Exception {
-        CompletableFuture<Void> drained = betweenPolls(() -> listener.drain(Duration.ZERO, HttpListener.IDLE_CONNECTIONS_STAY));
+        CompletableFuture<Void> drained =
+                betweenPolls(() -> listener.drain(Duration.ZERO, HttpListener.IDLE_CONNECTIONS_STAY));
         betweenPolls(() -> {
             callInACrowd(Duration.ofMinutes(1));
             return loop.runNextTimer();
@@ -98,7 +99,8 @@ class DrainTest {
         try (ServerSocketChannel any = ServerSocketChannel.open()) {
             SynFilter.attach(any, why -> assumeTrue(false, why.toString()));
         }
-        CompletableFuture<Void> drained = betweenPolls(() -> listener.drain(Duration.ZERO, HttpListener.IDLE_CONNECTIONS_STAY));
+        CompletableFuture<Void> drained =
+                betweenPolls(() -> listener.drain(Duration.ZERO, HttpListener.IDLE_CONNECTIONS_STAY));
         while (!betweenPolls(listener::isDraining)) {
             betweenPolls(() -> {
                 loop.runNextTimer();
@@ -112,7 +114,8 @@ class DrainTest {
 
     @Test
     void newConnectionsAreServedUntilTheNoticeIsOver() throws Exception {
-        CompletableFuture<Void> drained = betweenPolls(() -> listener.drain(Duration.ofSeconds(30), HttpListener.IDLE_CONNECTIONS_STAY));
+        CompletableFuture<Void> drained =
+                betweenPolls(() -> listener.drain(Duration.ofSeconds(30), HttpListener.IDLE_CONNECTIONS_STAY));
 
         lookFor(Duration.ofSeconds(20), drained);
         assertThat(pooled().send(REQUEST).receive().status()).isEqualTo(200);
@@ -138,7 +141,8 @@ class DrainTest {
     @Test
     void anIdleConnectionOutlastsAnySilenceUntilTheDeadline() throws Exception {
         RawClient pooled = pooled();
-        CompletableFuture<Void> drained = betweenPolls(() -> listener.drain(Duration.ZERO, HttpListener.IDLE_CONNECTIONS_STAY));
+        CompletableFuture<Void> drained =
+                betweenPolls(() -> listener.drain(Duration.ZERO, HttpListener.IDLE_CONNECTIONS_STAY));
         lookFor(Duration.ofSeconds(19), drained);
 
         assertThat(pooled.send(REQUEST).receive().status()).isEqualTo(200);
@@ -148,7 +152,8 @@ class DrainTest {
     @Test
     void aLoopThatStoodStillTakesThatForNoQuiet() throws Exception {
         RawClient pooled = pooled();
-        CompletableFuture<Void> drained = betweenPolls(() -> listener.drain(Duration.ZERO, HttpListener.IDLE_CONNECTIONS_STAY));
+        CompletableFuture<Void> drained =
+                betweenPolls(() -> listener.drain(Duration.ZERO, HttpListener.IDLE_CONNECTIONS_STAY));
         while (!betweenPolls(listener::isDraining)) {
             betweenPolls(loop::runNextTimer);
         }
@@ -226,7 +231,8 @@ class DrainTest {
     }
 
     private CompletableFuture<Void> drainUntilTheLookAtTheDeadline() throws Exception {
-        CompletableFuture<Void> drained = betweenPolls(() -> listener.drain(Duration.ZERO, HttpListener.IDLE_CONNECTIONS_STAY));
+        CompletableFuture<Void> drained =
+                betweenPolls(() -> listener.drain(Duration.ZERO, HttpListener.IDLE_CONNECTIONS_STAY));
         while (!betweenPolls(listener::isDraining)) {
             betweenPolls(loop::runNextTimer);
         }

@@ -558,7 +558,8 @@ class HttpListenerTest {
         try (RawClient idle = new RawClient(address);
                 RawClient busy = new RawClient(address).send(get("/wait"))) {
             waiting.acquire();
-            CompletableFuture<Void> drained = CompletableFuture.supplyAsync(() -> listener.drain(Duration.ZERO, Duration.ZERO), loop)
+            CompletableFuture<Void> drained = CompletableFuture.supplyAsync(
+                            () -> listener.drain(Duration.ZERO, Duration.ZERO), loop)
                     .thenCompose(draining -> draining);
 
             assertThat(idle.isClosedByServer()).isTrue();

@@ -192,7 +192,9 @@ class PolicyTest {
     }
 
     private DailyWindow windowInThreeMinutes() {
-        long micros = fleet.ask(EAST, server -> CompletableFuture.completedFuture(server.traffic().micros()));
+        long micros = fleet.ask(
+                EAST,
+                server -> CompletableFuture.completedFuture(server.traffic().micros()));
         int minute = (int) (micros / 60_000_000 % 1440);
         return new DailyWindow((minute + 3) % 1440, (minute + 4) % 1440);
     }

@@ -4,10 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.lease.HeartbeatTable;
 import dev.decant.protocol.lease.ServerRegistry;
-import dev.decant.protocol.support.Async;
-import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.call.PermitCalls;
 import dev.decant.store.call.PermitCalls.Draw;
 import dev.decant.store.call.PermitCalls.Drawn;
@@ -61,7 +61,11 @@ public final class SitePermits {
             countAgainAt = store.loop().nanos() + COUNT_EVERY.toNanos();
             Async.detach(MetadataReads.all(store.metadata()::read, ServerRegistry.PARTITION, PAGE_LINES)
                     .thenAccept(runs -> servers = (int) Math.max(
-                            1, runs.stream().map(it -> HeartbeatTable.nameOf(it.key())).distinct().count())));
+                            1,
+                            runs.stream()
+                                    .map(it -> HeartbeatTable.nameOf(it.key()))
+                                    .distinct()
+                                    .count())));
         }
     }
 
