@@ -171,6 +171,7 @@ paths:
         - {name: segment, in: query, description: "Which part, from 0.", schema: {type: integer, minimum: 0, default: 0}}
         - $ref: "#/components/parameters/tableId"
         - {name: exact, in: query, description: "Give each `doc` as a string that holds its text byte for byte, for a backup.", schema: {type: boolean, default: false}}
+        - {name: unfinished, in: query, description: "Read what a table that was created with `restoring` has so far. It takes an operator.", schema: {type: boolean}}
         - {name: primaryOnly, in: query, description: "With `deleted`: do without a mirror that is dead, and without any write that only it still has. A scan does so unasked, unless a site has been retired: then it gets `503` without this.", schema: {type: boolean, default: false}}
         - {name: deleted, in: query, description: "Scan a deleted table that is still retained: without `tableId`, the latest such. Takes an operator.", schema: {type: boolean, default: false}}
       responses:
@@ -421,6 +422,7 @@ paths:
                 keySeparator: {type: string, minLength: 1, maxLength: 16, description: "Keys that are equal up to its first occurrence are kept together and in order, so that they can be listed by `prefix`. It never changes."}
                 home: {type: string, description: "The one site that decides its conditions, or `any`. By default it is the first of the placement's sites. A creation that races another with a different home may come to nothing."}
                 restore: {$ref: "#/components/schemas/Source", description: "Fills the new table with that point's documents, versions and key separator. Any other table that is there gets `409`."}
+                restoring: {type: boolean, description: "With `versionFloor`: the table takes only the op `restore`, and answers `503 restoring` to all else, until it is called whole. A repeat need not say it. It has no effect below format level 7, as the answer shows."}
                 versionFloor: {$ref: "#/components/schemas/Version", description: "For a restore: every put and delete goes above this version. With it, a table that is there gets `409`, unless the same `Idempotency-Key` created it. Repeat the call until it shows a primary, and only then restore: it gets `409` if a racing creation came first."}
       responses:
         "200": {$ref: "#/components/responses/Table"}
@@ -459,6 +461,21 @@ paths:
         content: {application/json: {schema: {type: object, required: [home], properties: {home: {type: string, description: An active site.}}}}}
       responses:
         "202": {$ref: "#/components/responses/Table"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables/{table}/whole:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    put:
+      tags: [Backups]
+      operationId: endFill
+      summary: Have every site serve a table that was created with `restoring`
+      description: Restore all its documents first, and then have it repaired. A table that a bucket fills gets `409`.
+      x-role: operator
+      parameters:
+        - {name: id, in: query, description: "With it, no other table of that name is touched.", schema: {$ref: "#/components/schemas/TableId"}}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
@@ -1862,7 +1879,7 @@ components:
         requestsPerSecond: {type: number, description: "With `sort` or `node`, like `bytes`. It is 0 unless the table is among some server's busiest."}
         idleMillis: {type: integer, description: "With `sort` or `node`: for how long no client has surely used it."}
         bytes: {type: [integer, "null"], description: "With `sizes=true`: an estimate of one copy's size, or null if its nodes did not answer."}
-        restoring: {type: boolean, description: "Whether it is being restored from a bucket, and is not whole in this site yet. Its documents get `503` until then."}
+        restoring: {type: boolean, description: "Whether it is being restored, and is not whole in this site yet. Its documents get `503` until then."}
         restoreWaitingFor: {type: [string, "null"], description: "Only of one table that is described: what keeps its restore from going on, in words for a person."}
         restoredFrom: {oneOf: [{$ref: "#/components/schemas/Saved"}, {type: "null"}], description: "The point that fills it, or has. Of two restores that race for a name, only one gets its own."}
         restoreFailed: {type: [string, "null"], description: "Why it cannot become whole."}

@@ -1,5 +1,7 @@
 package dev.decant.cli;
 
+import dev.decant.client.Table;
+import dev.decant.client.Op;
 import static dev.decant.cli.terminal.ExitCode.FAILED;
 import static dev.decant.cli.terminal.ExitCode.OK;
 import static dev.decant.cli.terminal.ExitCode.REFUSED;
@@ -63,6 +65,11 @@ class BackupIT {
         Run.of("restore", backup.toString(), "--check").exits(OK);
         refusesEveryDamagedFile(fresh);
         killAfterAPart(fresh, backup.resolve("restores"), 4, "restore", backup);
+        Table partial = fresh.client("us-east").tables().get("saved:large").execute();
+        assertThat(partial.restoring()).isTrue();
+        assertThat(fresh.client("us-east").batch(List.of(Op.get("saved:large", "absent"))).execute())
+                .extracting(Op.Result::status)
+                .containsExactly(503);
         Run resumed = decant(fresh, "restore", backup, "--json").exits(OK);
 
         assertThat(resumed.json().at("/copied/documents").asInt()).isBetween(1, LARGE_DOCUMENTS - 1);

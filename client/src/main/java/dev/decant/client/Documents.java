@@ -112,6 +112,11 @@ public final class Documents {
         return listing(segment(segment, segments).query("exact", true));
     }
 
+    /** Like {@link #scanExact}, of what {@link Tables#createToFill such a table} has so far. It takes an operator. */
+    public Listing<Document> scanUnfinished() {
+        return listing(segment(0, 1).query("exact", true).query("unfinished", true));
+    }
+
     /** A segment of a deleted table that is still retained: without an id, the latest such of this name. */
     public Listing<Document> scanDeleted(int segment, int segments) {
         return listing(segment(segment, segments).query("deleted", true));

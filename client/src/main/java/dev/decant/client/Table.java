@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param keySeparator null unless its keys are ordered
  * @param bytes an estimate of one copy's size, if it was asked for and its nodes answered; otherwise null
  * @param home the one site that takes its conditional writes, or {@link #ANY_HOME}
- * @param restoring whether it is being restored from a bucket, and is not whole in that server's site yet
+ * @param restoring whether it is being restored, and is not whole in that server's site yet
  * @param restoreFailed null, or why it cannot become whole
  * @param restoredFrom null, or the point that fills it or has filled it. Of two restores that race for a name, only one gets its own
  * @param pinned whether policies and proposed plans leave it alone

@@ -23,6 +23,8 @@ public final class Tables {
             @Nullable String versionFloor,
             @Nullable String home) {}
 
+    private record ToFill(String placement, int shards, @Nullable String keySeparator, String versionFloor, @Nullable String home, boolean restoring) {}
+
     private record Home(String home) {}
 
     /** @param key with ordered keys, a prefix. Null if no document has it */
@@ -72,6 +74,23 @@ public final class Tables {
             String idempotencyKey) {
         return transport.call(
                 forRestore(name, shape, keySeparator, home, greatestVersion, idempotencyKey), Table.class);
+    }
+
+    /**
+     * Like {@link #createForRestore}, which also repeats it. But while the table shows {@link Table#restoring}, it takes nothing but
+     * {@link Op#restore}. Fill it, have it repaired, and then {@link #endFill}.
+     */
+    public Call<Table> createToFill(String name, Shape shape, @Nullable String keySeparator, @Nullable String home, String greatestVersion, String idempotencyKey) {
+        return transport.call(
+                Request.put("tables", name)
+                        .body(new ToFill(shape.placement(), shape.shards(), keySeparator, greatestVersion, home, true))
+                        .idempotencyKey(idempotencyKey),
+                Table.class);
+    }
+
+    /** Has every site serve the table. Harmless to repeat. */
+    public Call<Table> endFill(Table table) {
+        return transport.call(Request.put("tables", table.name(), "whole").query("id", table.id()), Table.class);
     }
 
     /** A repeat of {@link #createForRestore} that can create nothing. It is refused unless the key created this table. */

@@ -1,5 +1,6 @@
 package dev.decant.sim;
 
+import dev.decant.protocol.row.Version;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -514,6 +515,36 @@ class JobsTest {
                 .isEqualTo(first.point());
         assertThatThrownBy(() -> restore(EAST, "r", "hot", second, Optional.of("key")))
                 .hasMessageContaining("another request");
+    }
+
+    @Test
+    void anotherCallJoinsARestoreOnlyUntilItsTableIsServed() {
+        deploy();
+        PointChoice point = point();
+        restore(EAST, "r", "hot", point, Optional.of("first"));
+        assertThat(restore(EAST, "r", "hot", point, Optional.of("second")).isNew()).isFalse();
+        await(() -> !table(EAST, "r").isRestoring());
+
+        assertThatThrownBy(() -> restore(EAST, "r", "hot", point, Optional.of("third"))).hasMessageContaining("there already");
+        assertThat(restore(EAST, "r", "hot", point, Optional.of("first")).isNew()).isFalse();
+    }
+
+    @Test
+    void aTableThatAClientFillsIsServedOnlyOnceThatSaysItIsWhole() {
+        deploy();
+        TableRef filled = TableRef.named("r");
+        TableRequest shape = new TableRequest("hot", 2, "", 1000);
+        ask(EAST, role -> role.tables().createToFill(filled, shape, Optional.of("key"), "test"));
+        await(() -> ask(EAST, role -> role.tables().create(filled, shape, Optional.of("key"), "test")).table().primary().isPresent());
+        ask(EAST, role -> role.documents().restores().restore(filled, Key.of("k"), new Version(5, 0), MINE.getBytes(UTF_8)));
+        world.runFor(ofSeconds(5));
+
+        for (int site : List.of(EAST, WEST)) {
+            assertThatThrownBy(() -> ask(site, role -> role.documents().get(filled, Key.of("absent")))).hasMessageContaining("not whole");
+        }
+
+        ask(EAST, role -> role.tables().endFill(filled));
+        assertThat(documents(WEST, "r")).isEqualTo(Map.of("k", MINE));
     }
 
     @Test

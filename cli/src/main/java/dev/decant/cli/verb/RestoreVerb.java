@@ -1,5 +1,7 @@
 package dev.decant.cli.verb;
 
+import dev.decant.client.Status;
+import dev.decant.client.Documents;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -108,9 +110,10 @@ public final class RestoreVerb implements Callable<Void> {
             change.show(tables, all -> "Found no damage in " + Units.count(all.size(), "table") + ".");
         } else {
             log = new RestoreLog(progressFile == null ? folder.resolve("restores") : progressFile);
-            site = change.client().status().execute().site();
+            Status status = change.client().status().execute();
+site = status.site();
             try {
-                restore(tables, tally);
+                restore(tables, tally, new FilledTables(change, watch, status));
             } catch (RuntimeException failure) {
                 throw hasChanged ? FailureMessages.afterChanges(failure) : failure;
             }
@@ -118,7 +121,7 @@ public final class RestoreVerb implements Callable<Void> {
         return null;
     }
 
-    private void restore(List<SavedTable> tables, DocumentCounter tally) throws IOException {
+    private void restore(List<SavedTable> tables, DocumentCounter tally, FilledTables filled) throws IOException {
         Map<SavedTable, Target> targets = new LinkedHashMap<>();
         for (SavedTable saved : tables) {
             Optional<Target> begun = begunEarlier(saved);
@@ -144,9 +147,10 @@ public final class RestoreVerb implements Callable<Void> {
             Target target = requireNonNull(targets.get(saved));
             if (!log.hasEnded(target.progress())) {
                 hasChanged = true;
-                fill(saved, target, tally);
+                filled.add(fill(saved, target, tally));
             }
         }
+        filled.open();
         log.end(targets.values().stream().map(Target::progress).toList());
         change.show(
                 new Result(tables.size(), tally.total()),
@@ -224,8 +228,8 @@ public final class RestoreVerb implements Callable<Void> {
         Set<Long> allowed = new HashSet<>();
         backup.forEach(begun, document -> allowed.add(hashOf(document)));
         DocumentCounter pace = options.newTally();
-        for (Document document :
-                change.client().documents(table.name(), table.id()).scanExact(0, 1)) {
+        Documents documents = change.client().documents(table.name(), table.id());
+        for (Document document : table.restoring() ? documents.scanUnfinished() : documents.scanExact(0, 1)) {
             long hash = hashOf(document);
             difference[0] -= allowed.contains(hash) ? 0 : hash;
             pace.add(document.json());
@@ -269,10 +273,24 @@ public final class RestoreVerb implements Callable<Void> {
         // Noted first, or a stop in between would leave a table that is refused as somebody else's.
         log.note(attempt);
         try {
-            return new Target(order(saved, attempt).execute(), attempt);
+            return new Target(orderHidden(saved, attempt), attempt);
         } catch (Refused refused) {
             // The creation of a run that was stopped may only just have arrived.
             return begunEarlier(saved).orElseThrow(() -> refused);
+        }
+    }
+
+    /** A server of release 0.7.0 or earlier cannot keep a table from its clients. */
+    private Table orderHidden(SavedTable saved, Progress attempt) {
+        try {
+            return change.client().tables()
+                    .createToFill(nameOf(saved), shapeOf(saved), saved.keySeparator(), home, attempt.versionFloor(), attempt.creation())
+                    .execute();
+        } catch (Refused refused) {
+            if (!refused.code().equals("invalid-body")) {
+                throw refused;
+            }
+            return order(saved, attempt).execute();
         }
     }
 
@@ -288,7 +306,7 @@ public final class RestoreVerb implements Callable<Void> {
                         attempt.creation());
     }
 
-    private void fill(SavedTable saved, Target target, DocumentCounter tally) throws IOException {
+    private Table fill(SavedTable saved, Target target, DocumentCounter tally) throws IOException {
         TableVerbs.awaitReady(change, watch, target.table());
         // Refused if a racing creation came first, whose clients may have written below the version floor.
         Table table =
@@ -305,6 +323,7 @@ public final class RestoreVerb implements Callable<Void> {
             }
             log.note(new Progress(from.subject(), from.creation(), from.versionFloor(), site, done + 1));
         }
+        return table;
     }
 
     /** What another site took may never get here, and what this one took may have gone with its disks. */

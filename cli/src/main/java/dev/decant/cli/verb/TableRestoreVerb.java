@@ -1,5 +1,6 @@
 package dev.decant.cli.verb;
 
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Backups;
@@ -68,16 +69,21 @@ final class TableRestoreVerb implements Runnable {
         if (table.restoreFailed() != null) {
             throw ExitCode.FAILED.because("the restore of " + name + " failed: " + table.restoreFailed());
         }
-        Backups.Saved has = table.restoredFrom();
-        if (has != null && !found.orElse(has).source().equals(has.source())) {
-            throw ExitCode.FAILED.because(
-                    "another restore created %s at the same time, from %s: restore under another name"
-                            .formatted(name, SourceOptions.describe(has)));
-        }
+        found.ifPresent(asked -> requireFrom(asked, table.restoredFrom()));
         if (table.move() == null) {
             TableVerbs.requireShape(table, shape);
         }
         change.show(table, it -> name + " is restored on " + shape);
+    }
+
+    /** Creations that race make one table. Servers show its source only once none of them is of release 0.7.0. */
+    private void requireFrom(Backups.Saved asked, Backups.@Nullable Saved has) {
+        if (has == null
+                ? change.client().status().execute().level().current() >= FormatLevel.V7.code()
+                : !has.source().equals(asked.source())) {
+            throw ExitCode.FAILED.because("another restore created %s at the same time%s: restore under another name"
+                    .formatted(name, has == null ? "" : ", from " + SourceOptions.describe(has)));
+        }
     }
 
     private void rehearse(Shape shape, Optional<Backups.Saved> found) {
@@ -87,7 +93,7 @@ final class TableRestoreVerb implements Runnable {
         TableVerbs.find(change, name)
                 .execute()
                 .ifPresent(it -> ChangeSession.refuseIf(
-                        it.restoredFrom() == null || !found.equals(Optional.of(it.restoredFrom())),
+                        !it.restoring() || it.restoredFrom() == null || !found.equals(Optional.of(it.restoredFrom())),
                         "table " + name + " is there already"));
     }
 }

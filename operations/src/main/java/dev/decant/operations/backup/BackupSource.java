@@ -1,5 +1,6 @@
 package dev.decant.operations.backup;
 
+import dev.decant.protocol.catalog.TableRestore;
 import dev.decant.store.format.Tag;
 import java.time.Instant;
 import java.util.Optional;
@@ -29,7 +30,7 @@ public record BackupSource(
 
     /** Empty unless a creation with that source is filled from a bucket. */
     public static Optional<BackupSource> of(String text) {
-        return Optional.of(text).filter(it -> it.contains(" ")).map(BackupSource::parse);
+        return Optional.of(text).filter(it -> !it.isEmpty() && !TableRestore.isOfClient(it)).map(BackupSource::parse);
     }
 
     /** As an order has it. */

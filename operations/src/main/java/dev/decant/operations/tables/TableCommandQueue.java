@@ -178,6 +178,11 @@ public final class TableCommandQueue {
                 : filed.reached(Step.PROMOTED) && !known.reached(Step.PROMOTED);
     }
 
+    /** Afterwards every site knows what any did. */
+    CompletableFuture<TableFacts> settle(String table) {
+        return catalogAccess.catalog().settle(table);
+    }
+
     /** What any site knows of an order. The facts come first, since they are filed before they are pruned. */
     CompletableFuture<List<OrderState>> inEverySite(String table, Order order) {
         return catalogAccess

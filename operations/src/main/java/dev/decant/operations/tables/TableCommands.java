@@ -1,5 +1,8 @@
 package dev.decant.operations.tables;
 
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.TableRestore;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
@@ -87,7 +90,7 @@ public final class TableCommands {
                             facts,
                             key,
                             order -> order.target()
-                                    .filter(it -> order.restore().equals(request.restore())
+                                    .filter(it -> pointOf(order.restore()).equals(pointOf(request.restore()))
                                             && request.isMetBy(it)
                                             && request.allowsHome(it.firstHome()))
                                     .isPresent())
@@ -98,6 +101,38 @@ public final class TableCommands {
                                     .thenCompose(
                                             looked -> createOnce(facts, request, commandQueue.origin(by, key), first)));
         });
+    }
+
+    /** A repeat need not say that its client fills the table. */
+    private static String pointOf(String source) {
+        return TableRestore.isOfClient(source) ? "" : source;
+    }
+
+    /**
+     * Like {@link #create}, but the table is not served until the caller has filled it, and {@linkplain #endFill says so}. Servers of
+     * the release before could not fill such a one, so until the level has risen it is served at once.
+     */
+    public CompletableFuture<Created> createToFill(TableRef which, TableRequest request, Optional<String> idempotencyKey, String by) {
+        String source = TableRestore.clientSource(OrderRank.newId(ports.loop()));
+        return ports.level().check(FormatLevel.V7).thenCompose(hides -> create(
+                which, hides ? request.from(source) : request, idempotencyKey, by));
+    }
+
+    /** Every site serves the table from now on, so the caller must have had it repaired. A repeat changes nothing. */
+    public CompletableFuture<TableStatus> endFill(TableRef table) {
+        return commandQueue.change(table.name(), facts -> {
+                    TableIncarnation filled = table.in(facts).orElseThrow(table::notFound);
+                    TableRestore restore = facts.restoreOf(filled);
+                    if (restore.isOpen() && !restore.awaitsClient()) {
+                        throw new RequestRefused(
+                                RequestRefused.Kind.CONFLICT, "table-restoring", "table " + table.name() + " is not one that a client is filling");
+                    }
+                    return restore.isOpen()
+                            ? commandQueue.record(facts, List.of(new Fact.OfRestore(filled.number(), Fact.OfRestore.Phase.WHOLE, "")))
+                            : CompletableFuture.completedFuture(facts);
+                })
+                .thenCompose(recorded -> commandQueue.settle(table.name()))
+                .thenCompose(statuses::ofTable);
     }
 
     /** The creation that a call with this key has ordered, if this site knows of one. */
@@ -122,11 +157,11 @@ public final class TableCommands {
                     if (earlier.incarnation().filter(facts::hasEnded).isPresent()) {
                         throw tableDeleted();
                     }
-                    if (isThere
-                            && !request.restore().isEmpty()
-                            && facts.restoreOf(facts.current().orElseThrow())
-                                    .expectedSource()
-                                    .equals(Optional.of(request.restore()))) {
+                    // Once it is served, clients may have changed it, and another call must not take it for the point.
+                    if (facts.current()
+                            .map(facts::restoreOf)
+                            .filter(it -> it.isAwaitedIn(settings.site()) && it.expectedSource().equals(Optional.of(request.restore())))
+                            .isPresent()) {
                         return existing(facts, request, key);
                     }
                     if ((request.versionFloor() != 0 || !request.restore().isEmpty()) && isThere) {
@@ -297,11 +332,21 @@ public final class TableCommands {
         requireHome(facts, request, facts.homeOf(facts.current().orElseThrow()).first());
         return statuses.ofTable(facts)
                 .thenCompose(it -> creation.order().versionFloor() == 0
-                                || !request.restore().isEmpty()
+                                || !pointOf(request.restore()).isEmpty()
                                 || it.primary().isEmpty()
                         ? CompletableFuture.completedFuture(it)
-                        : forRestore(facts, it, creation))
+                        : forRestore(facts, it, creation).thenCompose(sure -> beginFill(facts, creation).thenApply(begun -> sure)))
                 .thenApply(it -> new Created(it, false));
+    }
+
+    /** The creation's order may be pruned, and the table must not be served for that. */
+    private CompletableFuture<?> beginFill(TableFacts facts, OrderState creation) {
+        TableIncarnation table = facts.current().orElseThrow();
+        TableRestore restore = facts.restoreOf(table);
+        String source = creation.order().restore();
+        return restore.hasBegun() || !restore.source().equals(Optional.of(source))
+                ? Async.done()
+                : commandQueue.record(facts, List.of(new Fact.OfRestore(table.number(), Fact.OfRestore.Phase.BEGUN, source)));
     }
 
     /**

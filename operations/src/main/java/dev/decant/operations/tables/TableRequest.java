@@ -23,6 +23,10 @@ public record TableRequest(
         this(placement, shards, separator, versionFloor, Optional.empty());
     }
 
+    TableRequest from(String source) {
+        return new TableRequest(placement, shards, separator, versionFloor, home, source);
+    }
+
     /** @param site empty for a table without a home */
     boolean allowsHome(String site) {
         return home.stream().allMatch(TableHome.nameOf(site)::equals);

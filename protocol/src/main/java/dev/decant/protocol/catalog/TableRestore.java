@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The merge: what the facts of one incarnation say about its restore from a bucket, and about its reverts.
+ * The merge: what the facts of one incarnation say about its restore, and about its reverts.
  *
  * <pre>
  * it is a restored table = the order that gave it its first primary names a source
@@ -17,6 +17,22 @@ import java.util.Optional;
  * that no later order prunes.
  */
 public record TableRestore(TableIncarnation table, List<Fact.OfRestore> facts) {
+    private static final String BY_CLIENT = "client:";
+
+    /** The source of a table that a client fills, and then calls whole. It names the creation, so that a rival's is another. */
+    public static String clientSource(String creation) {
+        return BY_CLIENT + creation;
+    }
+
+    /** A bucket's has spaces. */
+    public static boolean isOfClient(String source) {
+        return source.startsWith(BY_CLIENT) && !source.contains(" ");
+    }
+
+    public boolean awaitsClient() {
+        return isOpen() && source().filter(TableRestore::isOfClient).isPresent();
+    }
+
     /** Empty unless it is a restored table. A creation that has lost its race to a table which was served restores nothing. */
     public Optional<String> source() {
         return detailOf(Phase.BEGUN)

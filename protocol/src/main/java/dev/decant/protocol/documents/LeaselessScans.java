@@ -1,5 +1,7 @@
 package dev.decant.protocol.documents;
 
+import java.util.function.Supplier;
+import dev.decant.protocol.support.SharedRounds;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.TableFacts;
@@ -28,6 +30,7 @@ public final class LeaselessScans {
 
     private final Ports ports;
     private final Catalog catalog;
+    private final SharedRounds<String, String, TableFacts> loads;
     private final SiteRegistry sites;
     private final Predicate<Storage> isStoredHere;
     private final Pages pages;
@@ -38,6 +41,7 @@ public final class LeaselessScans {
         this.sites = sites;
         this.isStoredHere = isStoredHere;
         this.pages = pages;
+        this.loads = new SharedRounds<>(Integer.MAX_VALUE, (table, asked) -> catalog.load(table));
     }
 
     CompletableFuture<Scanned> scanInRetiredSite(TableRef table, KeySpan span, int limit) {
@@ -80,6 +84,21 @@ public final class LeaselessScans {
                 table,
                 span,
                 limit);
+    }
+
+    /** For the client that fills the table, and wants to know how far it has come. Any other table is read as usual. */
+    public CompletableFuture<Scanned> scanUnfinished(TableRef table, KeySpan span, int limit, Supplier<CompletableFuture<Scanned>> asUsual) {
+        return whileFilled(table).thenCompose(view -> view.isEmpty()
+                ? asUsual.get()
+                : scanWithoutLease(which -> whileFilled(which).thenApply(it -> it.orElseThrow(which::notReady)), table, span, limit));
+    }
+
+    /** Empty unless a client is filling the table. No move can change its storages meanwhile, but a racing creation can. */
+    CompletableFuture<Optional<TableView>> whileFilled(TableRef table) {
+        return loads.join(table.name(), table.name()).thenApply(facts -> table.in(facts)
+                .filter(it -> facts.restoreOf(it).awaitsClient())
+                .map(it -> it.viewIn(sites.facts().site()))
+                .filter(view -> !view.live().isEmpty()));
     }
 
     /** Every write went to the primary. Only a retired site's may have reached a mirror alone. */

@@ -1,5 +1,7 @@
 package dev.decant.protocol.documents;
 
+import java.util.Optional;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.catalog.TableView;
@@ -35,6 +37,27 @@ public final class Restores {
 
     /** The same for any row, which is made for the key with the hash that it has in the table. */
     public CompletableFuture<Version> restore(TableRef table, Key key, Function<Key, Row> rowOf) {
+        return intoServed(table, key, rowOf).exceptionallyCompose(failure -> Unavailable.Reason.of(failure) == Unavailable.Reason.RESTORING
+                ? documents.leaseless().whileFilled(table).thenCompose(view -> view
+                        .map(it -> intoUnfinished(TableRef.of(table.name(), it.incarnation()), it, rowOf.apply(it.key(key))))
+                        .orElseGet(() -> CompletableFuture.failedFuture(failure)))
+                : CompletableFuture.failedFuture(failure));
+    }
+
+    /** No lease covers such a table. Like any write, it counts only if the live storages are the same afterwards. */
+    private CompletableFuture<Version> intoUnfinished(TableRef table, TableView view, Row row) {
+        return checkRestore(view, row)
+                .thenCompose(checked -> documents.serving(view).write(checked))
+                .thenCompose(written -> documents.leaseless().whileFilled(table))
+                .thenApply(after -> {
+                    if (!after.equals(Optional.of(view))) {
+                        throw new Unavailable("the facts of table " + table + " changed");
+                    }
+                    return row.version();
+                });
+    }
+
+    private CompletableFuture<Version> intoServed(TableRef table, Key key, Function<Key, Row> rowOf) {
         record Checked(TableRef table, Row row) {}
         return guard.run(
                         table,

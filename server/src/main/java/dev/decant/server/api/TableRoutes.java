@@ -36,8 +36,12 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
             @Nullable String keySeparator,
             @Nullable String versionFloor,
             @Nullable String home,
-            BackupRoutes.@Nullable Source restore) {
+            BackupRoutes.@Nullable Source restore,
+            @Nullable Boolean restoring) {
         Shape {
+            if (Boolean.TRUE.equals(restoring) && versionFloor == null) {
+                throw new IllegalArgumentException("\"restoring\" needs \"versionFloor\"");
+            }
             if (restore != null && versionFloor != null) {
                 throw new IllegalArgumentException("remove \"versionFloor\": a restored table gets that of its point");
             }
@@ -117,6 +121,11 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
                 "/v1/tables/{table}/pin/generation",
                 Role.OPERATOR,
                 call -> pins.generationOf(call.table()).thenApply(GenerationCalls::reply));
+        routes.put("/v1/tables/{table}/whole", Role.OPERATOR, call -> tables.endFill(InputValidation.table(call.table(), call.query("id")))
+                        .thenCompose(table -> show(200, table, call)))
+                .withQuery("id")
+                .withoutBody()
+                .actingOnEveryRepeat();
         routes.put("/v1/tables/{table}/pin", Role.OPERATOR, call -> pin(call, true))
                 .withQuery("id")
                 .withoutBody()
@@ -172,18 +181,12 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
                         : InputValidation.version(shape.versionFloor()).root().micros(),
                 Optional.ofNullable(shape.home()));
         BackupRoutes.Source source = shape.restore();
-        return (source == null
-                        ? tables.create(
-                                table,
-                                request,
-                                call.idempotencyKey(),
-                                call.grant().actor())
-                        : backups.restore(
-                                table,
-                                request,
-                                source.choiceFor(call),
-                                call.idempotencyKey(),
-                                call.grant().actor()))
+        String by = call.grant().actor();
+        return (source != null
+                        ? backups.restore(table, request, source.choiceFor(call), call.idempotencyKey(), by)
+                        : Boolean.TRUE.equals(shape.restoring())
+                                ? tables.createToFill(table, request, call.idempotencyKey(), by)
+                                : tables.create(table, request, call.idempotencyKey(), by))
                 .thenCompose(created -> created.isNew()
                         ? CompletableFuture.completedFuture(
                                 Reply.json(202, TableJson.of(created.table(), Set.of(), call.grant())))
