@@ -1,7 +1,5 @@
 package dev.decant.cli;
 
-import dev.decant.client.Table;
-import dev.decant.client.Op;
 import static dev.decant.cli.terminal.ExitCode.FAILED;
 import static dev.decant.cli.terminal.ExitCode.OK;
 import static dev.decant.cli.terminal.ExitCode.REFUSED;
@@ -11,6 +9,8 @@ import static org.awaitility.Awaitility.await;
 import dev.decant.client.DecantClient;
 import dev.decant.client.Document;
 import dev.decant.client.Documents;
+import dev.decant.client.Op;
+import dev.decant.client.Table;
 import dev.decant.cluster.ClusterShape;
 import dev.decant.cluster.LocalCluster;
 import java.io.IOException;
@@ -67,7 +67,9 @@ class BackupIT {
         killAfterAPart(fresh, backup.resolve("restores"), 4, "restore", backup);
         Table partial = fresh.client("us-east").tables().get("saved:large").execute();
         assertThat(partial.restoring()).isTrue();
-        assertThat(fresh.client("us-east").batch(List.of(Op.get("saved:large", "absent"))).execute())
+        assertThat(fresh.client("us-east")
+                        .batch(List.of(Op.get("saved:large", "absent")))
+                        .execute())
                 .extracting(Op.Result::status)
                 .containsExactly(503);
         Run resumed = decant(fresh, "restore", backup, "--json").exits(OK);

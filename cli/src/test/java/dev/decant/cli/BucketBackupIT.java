@@ -157,8 +157,12 @@ class BucketBackupIT {
             Run.on(fresh, "table restore two" + from + "--at now").exits(OK);
             Run.on(fresh, "table restore two" + from + "--point " + firstPoint).exits(REFUSED);
             Run.on(fresh, "table restore two" + from + "--at now --dry-run").exits(REFUSED);
-            Run.on(fresh, "table restore three" + from + "--at 2001-01-01T00:00:00Z --dry-run").exits(REFUSED);
-            assertThat(Run.on(fresh, "table restore three" + from + "--point " + firstPoint + " --dry-run").exits(OK).out()).contains(firstPoint);
+            Run.on(fresh, "table restore three" + from + "--at 2001-01-01T00:00:00Z --dry-run")
+                    .exits(REFUSED);
+            assertThat(Run.on(fresh, "table restore three" + from + "--point " + firstPoint + " --dry-run")
+                            .exits(OK)
+                            .out())
+                    .contains(firstPoint);
             assertThat(Run.on(fresh, "table show one").exits(OK).out()).contains(firstPoint);
             Run.on(fresh, "table restore three" + from + "--at 2001-01-01T00:00:00Z")
                     .exits(REFUSED);

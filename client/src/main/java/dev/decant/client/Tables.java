@@ -23,7 +23,13 @@ public final class Tables {
             @Nullable String versionFloor,
             @Nullable String home) {}
 
-    private record ToFill(String placement, int shards, @Nullable String keySeparator, String versionFloor, @Nullable String home, boolean restoring) {}
+    private record ToFill(
+            String placement,
+            int shards,
+            @Nullable String keySeparator,
+            String versionFloor,
+            @Nullable String home,
+            boolean restoring) {}
 
     private record Home(String home) {}
 
@@ -80,7 +86,13 @@ public final class Tables {
      * Like {@link #createForRestore}, which also repeats it. But while the table shows {@link Table#restoring}, it takes nothing but
      * {@link Op#restore}. Fill it, have it repaired, and then {@link #endFill}.
      */
-    public Call<Table> createToFill(String name, Shape shape, @Nullable String keySeparator, @Nullable String home, String greatestVersion, String idempotencyKey) {
+    public Call<Table> createToFill(
+            String name,
+            Shape shape,
+            @Nullable String keySeparator,
+            @Nullable String home,
+            String greatestVersion,
+            String idempotencyKey) {
         return transport.call(
                 Request.put("tables", name)
                         .body(new ToFill(shape.placement(), shape.shards(), keySeparator, greatestVersion, home, true))

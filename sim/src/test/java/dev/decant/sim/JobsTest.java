@@ -1,6 +1,5 @@
 package dev.decant.sim;
 
-import dev.decant.protocol.row.Version;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -27,6 +26,7 @@ import dev.decant.protocol.rounds.Condition;
 import dev.decant.protocol.row.Amendments.Deadline;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
+import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.machine.Answers;
 import dev.decant.sim.machine.SeededRandom;
@@ -522,11 +522,14 @@ class JobsTest {
         deploy();
         PointChoice point = point();
         restore(EAST, "r", "hot", point, Optional.of("first"));
-        assertThat(restore(EAST, "r", "hot", point, Optional.of("second")).isNew()).isFalse();
+        assertThat(restore(EAST, "r", "hot", point, Optional.of("second")).isNew())
+                .isFalse();
         await(() -> !table(EAST, "r").isRestoring());
 
-        assertThatThrownBy(() -> restore(EAST, "r", "hot", point, Optional.of("third"))).hasMessageContaining("there already");
-        assertThat(restore(EAST, "r", "hot", point, Optional.of("first")).isNew()).isFalse();
+        assertThatThrownBy(() -> restore(EAST, "r", "hot", point, Optional.of("third")))
+                .hasMessageContaining("there already");
+        assertThat(restore(EAST, "r", "hot", point, Optional.of("first")).isNew())
+                .isFalse();
     }
 
     @Test
@@ -535,12 +538,20 @@ class JobsTest {
         TableRef filled = TableRef.named("r");
         TableRequest shape = new TableRequest("hot", 2, "", 1000);
         ask(EAST, role -> role.tables().createToFill(filled, shape, Optional.of("key"), "test"));
-        await(() -> ask(EAST, role -> role.tables().create(filled, shape, Optional.of("key"), "test")).table().primary().isPresent());
-        ask(EAST, role -> role.documents().restores().restore(filled, Key.of("k"), new Version(5, 0), MINE.getBytes(UTF_8)));
+        await(() -> ask(EAST, role -> role.tables().create(filled, shape, Optional.of("key"), "test"))
+                .table()
+                .primary()
+                .isPresent());
+        ask(
+                EAST,
+                role -> role.documents()
+                        .restores()
+                        .restore(filled, Key.of("k"), new Version(5, 0), MINE.getBytes(UTF_8)));
         world.runFor(ofSeconds(5));
 
         for (int site : List.of(EAST, WEST)) {
-            assertThatThrownBy(() -> ask(site, role -> role.documents().get(filled, Key.of("absent")))).hasMessageContaining("not whole");
+            assertThatThrownBy(() -> ask(site, role -> role.documents().get(filled, Key.of("absent"))))
+                    .hasMessageContaining("not whole");
         }
 
         ask(EAST, role -> role.tables().endFill(filled));

@@ -1,9 +1,9 @@
 package dev.decant.cli.verb;
 
-import dev.decant.client.Status;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Repairs;
+import dev.decant.client.Status;
 import dev.decant.client.Table;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,5 @@
 package dev.decant.cli.verb;
 
-import dev.decant.client.Status;
-import dev.decant.client.Documents;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -18,8 +16,10 @@ import dev.decant.client.Call;
 import dev.decant.client.DecantException.Refused;
 import dev.decant.client.DecantException.Unanswered;
 import dev.decant.client.Document;
+import dev.decant.client.Documents;
 import dev.decant.client.Op;
 import dev.decant.client.Shape;
+import dev.decant.client.Status;
 import dev.decant.client.Table;
 import java.io.IOException;
 import java.io.InputStream;
@@ -111,7 +111,7 @@ public final class RestoreVerb implements Callable<Void> {
         } else {
             log = new RestoreLog(progressFile == null ? folder.resolve("restores") : progressFile);
             Status status = change.client().status().execute();
-site = status.site();
+            site = status.site();
             try {
                 restore(tables, tally, new FilledTables(change, watch, status));
             } catch (RuntimeException failure) {
@@ -283,8 +283,15 @@ site = status.site();
     /** A server of release 0.7.0 or earlier cannot keep a table from its clients. */
     private Table orderHidden(SavedTable saved, Progress attempt) {
         try {
-            return change.client().tables()
-                    .createToFill(nameOf(saved), shapeOf(saved), saved.keySeparator(), home, attempt.versionFloor(), attempt.creation())
+            return change.client()
+                    .tables()
+                    .createToFill(
+                            nameOf(saved),
+                            shapeOf(saved),
+                            saved.keySeparator(),
+                            home,
+                            attempt.versionFloor(),
+                            attempt.creation())
                     .execute();
         } catch (Refused refused) {
             if (!refused.code().equals("invalid-body")) {

@@ -1,11 +1,11 @@
 package dev.decant.cli.verb;
 
-import dev.decant.protocol.level.FormatLevel;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Backups;
 import dev.decant.client.Shape;
 import dev.decant.client.Table;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.server.api.RequestRules;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

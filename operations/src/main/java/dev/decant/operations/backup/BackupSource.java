@@ -30,7 +30,9 @@ public record BackupSource(
 
     /** Empty unless a creation with that source is filled from a bucket. */
     public static Optional<BackupSource> of(String text) {
-        return Optional.of(text).filter(it -> !it.isEmpty() && !TableRestore.isOfClient(it)).map(BackupSource::parse);
+        return Optional.of(text)
+                .filter(it -> !it.isEmpty() && !TableRestore.isOfClient(it))
+                .map(BackupSource::parse);
     }
 
     /** As an order has it. */

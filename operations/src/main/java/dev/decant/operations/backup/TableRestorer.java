@@ -53,7 +53,9 @@ final class TableRestorer {
                 return completedFuture(neverLanded || facts.hasEnded(run.job().incarnation()));
             }
             TableRestore restore = facts.restoreOf(created.get());
-            if (!restore.isOpen() || restore.awaitsClient() || restore.failureIn(bench.settings().site()).isPresent()) {
+            if (!restore.isOpen()
+                    || restore.awaitsClient()
+                    || restore.failureIn(bench.settings().site()).isPresent()) {
                 return completedFuture(true);
             }
             String source = restore.source().orElseThrow();

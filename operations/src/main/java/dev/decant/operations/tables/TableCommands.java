@@ -1,13 +1,11 @@
 package dev.decant.operations.tables;
 
-import dev.decant.protocol.catalog.Fact;
-import dev.decant.protocol.catalog.TableRestore;
-import dev.decant.protocol.level.FormatLevel;
 import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.OrderState;
@@ -16,6 +14,8 @@ import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableHome;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.catalog.TableRestore;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
@@ -112,23 +112,29 @@ public final class TableCommands {
      * Like {@link #create}, but the table is not served until the caller has filled it, and {@linkplain #endFill says so}. Servers of
      * the release before could not fill such a one, so until the level has risen it is served at once.
      */
-    public CompletableFuture<Created> createToFill(TableRef which, TableRequest request, Optional<String> idempotencyKey, String by) {
+    public CompletableFuture<Created> createToFill(
+            TableRef which, TableRequest request, Optional<String> idempotencyKey, String by) {
         String source = TableRestore.clientSource(OrderRank.newId(ports.loop()));
-        return ports.level().check(FormatLevel.V7).thenCompose(hides -> create(
-                which, hides ? request.from(source) : request, idempotencyKey, by));
+        return ports.level()
+                .check(FormatLevel.V7)
+                .thenCompose(hides -> create(which, hides ? request.from(source) : request, idempotencyKey, by));
     }
 
     /** Every site serves the table from now on, so the caller must have had it repaired. A repeat changes nothing. */
     public CompletableFuture<TableStatus> endFill(TableRef table) {
-        return commandQueue.change(table.name(), facts -> {
+        return commandQueue
+                .change(table.name(), facts -> {
                     TableIncarnation filled = table.in(facts).orElseThrow(table::notFound);
                     TableRestore restore = facts.restoreOf(filled);
                     if (restore.isOpen() && !restore.awaitsClient()) {
                         throw new RequestRefused(
-                                RequestRefused.Kind.CONFLICT, "table-restoring", "table " + table.name() + " is not one that a client is filling");
+                                RequestRefused.Kind.CONFLICT,
+                                "table-restoring",
+                                "table " + table.name() + " is not one that a client is filling");
                     }
                     return restore.isOpen()
-                            ? commandQueue.record(facts, List.of(new Fact.OfRestore(filled.number(), Fact.OfRestore.Phase.WHOLE, "")))
+                            ? commandQueue.record(
+                                    facts, List.of(new Fact.OfRestore(filled.number(), Fact.OfRestore.Phase.WHOLE, "")))
                             : CompletableFuture.completedFuture(facts);
                 })
                 .thenCompose(recorded -> commandQueue.settle(table.name()))
@@ -160,7 +166,8 @@ public final class TableCommands {
                     // Once it is served, clients may have changed it, and another call must not take it for the point.
                     if (facts.current()
                             .map(facts::restoreOf)
-                            .filter(it -> it.isAwaitedIn(settings.site()) && it.expectedSource().equals(Optional.of(request.restore())))
+                            .filter(it -> it.isAwaitedIn(settings.site())
+                                    && it.expectedSource().equals(Optional.of(request.restore())))
                             .isPresent()) {
                         return existing(facts, request, key);
                     }
@@ -335,7 +342,8 @@ public final class TableCommands {
                                 || !pointOf(request.restore()).isEmpty()
                                 || it.primary().isEmpty()
                         ? CompletableFuture.completedFuture(it)
-                        : forRestore(facts, it, creation).thenCompose(sure -> beginFill(facts, creation).thenApply(begun -> sure)))
+                        : forRestore(facts, it, creation)
+                                .thenCompose(sure -> beginFill(facts, creation).thenApply(begun -> sure)))
                 .thenApply(it -> new Created(it, false));
     }
 
@@ -346,7 +354,8 @@ public final class TableCommands {
         String source = creation.order().restore();
         return restore.hasBegun() || !restore.source().equals(Optional.of(source))
                 ? Async.done()
-                : commandQueue.record(facts, List.of(new Fact.OfRestore(table.number(), Fact.OfRestore.Phase.BEGUN, source)));
+                : commandQueue.record(
+                        facts, List.of(new Fact.OfRestore(table.number(), Fact.OfRestore.Phase.BEGUN, source)));
     }
 
     /**

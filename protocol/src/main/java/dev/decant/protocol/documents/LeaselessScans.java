@@ -1,7 +1,5 @@
 package dev.decant.protocol.documents;
 
-import java.util.function.Supplier;
-import dev.decant.protocol.support.SharedRounds;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.TableFacts;
@@ -15,11 +13,13 @@ import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.SharedRounds;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Scans of what no lease covers: a deleted table that is still retained, and any table in a retired site. */
 public final class LeaselessScans {
@@ -87,18 +87,25 @@ public final class LeaselessScans {
     }
 
     /** For the client that fills the table, and wants to know how far it has come. Any other table is read as usual. */
-    public CompletableFuture<Scanned> scanUnfinished(TableRef table, KeySpan span, int limit, Supplier<CompletableFuture<Scanned>> asUsual) {
-        return whileFilled(table).thenCompose(view -> view.isEmpty()
-                ? asUsual.get()
-                : scanWithoutLease(which -> whileFilled(which).thenApply(it -> it.orElseThrow(which::notReady)), table, span, limit));
+    public CompletableFuture<Scanned> scanUnfinished(
+            TableRef table, KeySpan span, int limit, Supplier<CompletableFuture<Scanned>> asUsual) {
+        return whileFilled(table)
+                .thenCompose(view -> view.isEmpty()
+                        ? asUsual.get()
+                        : scanWithoutLease(
+                                which -> whileFilled(which).thenApply(it -> it.orElseThrow(which::notReady)),
+                                table,
+                                span,
+                                limit));
     }
 
     /** Empty unless a client is filling the table. No move can change its storages meanwhile, but a racing creation can. */
     CompletableFuture<Optional<TableView>> whileFilled(TableRef table) {
-        return loads.join(table.name(), table.name()).thenApply(facts -> table.in(facts)
-                .filter(it -> facts.restoreOf(it).awaitsClient())
-                .map(it -> it.viewIn(sites.facts().site()))
-                .filter(view -> !view.live().isEmpty()));
+        return loads.join(table.name(), table.name())
+                .thenApply(facts -> table.in(facts)
+                        .filter(it -> facts.restoreOf(it).awaitsClient())
+                        .map(it -> it.viewIn(sites.facts().site()))
+                        .filter(view -> !view.live().isEmpty()));
     }
 
     /** Every write went to the primary. Only a retired site's may have reached a mirror alone. */

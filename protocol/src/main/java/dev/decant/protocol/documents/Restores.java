@@ -1,16 +1,16 @@
 package dev.decant.protocol.documents;
 
-import java.util.Optional;
-import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.catalog.TableView;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -37,11 +37,17 @@ public final class Restores {
 
     /** The same for any row, which is made for the key with the hash that it has in the table. */
     public CompletableFuture<Version> restore(TableRef table, Key key, Function<Key, Row> rowOf) {
-        return intoServed(table, key, rowOf).exceptionallyCompose(failure -> Unavailable.Reason.of(failure) == Unavailable.Reason.RESTORING
-                ? documents.leaseless().whileFilled(table).thenCompose(view -> view
-                        .map(it -> intoUnfinished(TableRef.of(table.name(), it.incarnation()), it, rowOf.apply(it.key(key))))
-                        .orElseGet(() -> CompletableFuture.failedFuture(failure)))
-                : CompletableFuture.failedFuture(failure));
+        return intoServed(table, key, rowOf)
+                .exceptionallyCompose(failure -> Unavailable.Reason.of(failure) == Unavailable.Reason.RESTORING
+                        ? documents
+                                .leaseless()
+                                .whileFilled(table)
+                                .thenCompose(view -> view.map(it -> intoUnfinished(
+                                                TableRef.of(table.name(), it.incarnation()),
+                                                it,
+                                                rowOf.apply(it.key(key))))
+                                        .orElseGet(() -> CompletableFuture.failedFuture(failure)))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** No lease covers such a table. Like any write, it counts only if the live storages are the same afterwards. */

@@ -82,7 +82,10 @@ public final class ScanRoutes implements RouteGroup {
 
     /** Its cursor is good only with the same prefix and order, and outranks {@code after}, so that a client can just add it. */
     private CompletableFuture<Reply> list(ApiCall call, int limit, boolean exact) {
-        refuse(call, List.of("segment", "segments", "deleted", "primaryOnly", "unfinished"), "does not go with a prefix");
+        refuse(
+                call,
+                List.of("segment", "segments", "deleted", "primaryOnly", "unfinished"),
+                "does not go with a prefix");
         String order = call.query("order").orElse("asc");
         if (!order.equals("asc") && !order.equals("desc")) {
             throw Problem.invalid("invalid-order", "order must be asc or desc");
@@ -129,11 +132,18 @@ public final class ScanRoutes implements RouteGroup {
             if (primaryOnly) {
                 throw Problem.invalid("invalid-primaryOnly", "primaryOnly needs deleted=true");
             }
-            // Shows how far a restore from a folder has come. Off, so that a part never passes for the table. That restore turns it on.
+            // Shows how far a restore from a folder has come. Off, so that a part never passes for the table. That
+            // restore turns it on.
             // Not measured; journal 5207.
             if (InputValidation.flag(call, "unfinished")) {
                 call.require(Role.OPERATOR);
-                return documents.leaseless().scanUnfinished(at.table(), at.span(), limit, () -> documents.scan(at.table(), at.span(), limit, !isBackup));
+                return documents
+                        .leaseless()
+                        .scanUnfinished(
+                                at.table(),
+                                at.span(),
+                                limit,
+                                () -> documents.scan(at.table(), at.span(), limit, !isBackup));
             }
             return documents.scan(at.table(), at.span(), limit, !isBackup);
         }

@@ -121,8 +121,11 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
                 "/v1/tables/{table}/pin/generation",
                 Role.OPERATOR,
                 call -> pins.generationOf(call.table()).thenApply(GenerationCalls::reply));
-        routes.put("/v1/tables/{table}/whole", Role.OPERATOR, call -> tables.endFill(InputValidation.table(call.table(), call.query("id")))
-                        .thenCompose(table -> show(200, table, call)))
+        routes.put(
+                        "/v1/tables/{table}/whole",
+                        Role.OPERATOR,
+                        call -> tables.endFill(InputValidation.table(call.table(), call.query("id")))
+                                .thenCompose(table -> show(200, table, call)))
                 .withQuery("id")
                 .withoutBody()
                 .actingOnEveryRepeat();
