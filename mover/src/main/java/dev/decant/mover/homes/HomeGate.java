@@ -72,7 +72,7 @@ public final class HomeGate implements TableViews {
 
     /** Before that level, some movers do not catch up for a guest that is not the home. */
     private CompletableFuture<Boolean> hasCaughtUp(TableView view) {
-        return level.hasReached(FormatLevel.V7)
+        return level.hasReached(FormatLevel.V7) && Safeguard.GUEST_HOME_CATCHES_UP.holds()
                 ? lostHostsOf(view).thenApply(lost -> view.home().hasOutlived(settings.site(), lost))
                 : CompletableFuture.completedFuture(true);
     }
