@@ -190,10 +190,11 @@ public final class GroupSteps implements StepWork {
         return Async.forEach(sites, sites.size(), site -> copies.archives().require(storage, site, depth, wanted));
     }
 
-    /** A cancel that only lets a mirror go is not held up, as this site depends on its target already. */
+    /** It holds up no cancel that only lets a mirror go, and no promotion that a later order, such as a rollback, waits for. */
     private CompletableFuture<Void> requireFitToPromote(MoveTask task, TableIncarnation incarnation) {
         return task.order()
                 .target()
+                .filter(any -> incarnation.top().rank().equals(task.order().rank()))
                 .filter(target -> incarnation
                         .lastSwitchIn(settings.site())
                         .filter(it -> !it.equals(target))

@@ -151,9 +151,8 @@ public final class ObjectAudit {
 
     /** And unless every block was read before that. */
     public CompletableFuture<Void> read(Shard shard, BooleanSupplier wanted) {
-        // The listing finds most faults at a thousandth of the cost.
-        return list(shard)
-                .thenCompose(listed -> {
+        return sample(shard)
+                .thenCompose(sampled -> {
                     readings.values().removeIf(it -> it.isStale(core.nanos()));
                     Layout.Span all = rowsOf(shard);
                     Reading reading = readings.computeIfAbsent(shard, first -> new Reading(core.nanos(), all.from()));
