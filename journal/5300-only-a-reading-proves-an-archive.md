@@ -42,4 +42,4 @@ Of the runs with an archive and faults, 60% now destroy objects, also just as a 
 ## What stays
 
 - An object that is lost everywhere after its last reading is gone.
-- A folder in `aside/` is not mended, nor is a sealed shard. If it needs a lost object, it waits until that is put back.
+- A folder in `aside/` is not mended, nor is a sealed shard. Each does without a lost object if the lineage of the copy that stays accounts for its fill, and else waits until that is put back.

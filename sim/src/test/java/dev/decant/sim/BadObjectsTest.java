@@ -21,6 +21,7 @@ import dev.decant.protocol.row.KeyPage;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
+import dev.decant.sim.nodes.Drive;
 import dev.decant.sim.nodes.SimulatedBucket;
 import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.nodes.SimulatedStore;
@@ -492,6 +493,36 @@ class BadObjectsTest {
         }
 
         reach(move, Step.PURGED);
+        expectAllDocuments();
+    }
+
+    /** The later writes give the mended objects other names than those that the folder knows. */
+    @Test
+    void aFolderThatWasSetAsideDoesNotWaitForALostObject() {
+        deploy(2);
+        move("cold", ZERO);
+        IntStream.range(0, KEYS / 2).forEach(it -> put(0, "k" + it, "{}"));
+        world.runFor(ofSeconds(2));
+        hitAll(Fault.LOST);
+        Drive drive = world.nodes().nodesOf("cold", 0).get(0).drive();
+
+        drive.folders().forEach(it -> it.rot(true));
+
+        await(ofMinutes(1), () -> drive.remains().findAny().isPresent());
+        await(ofMinutes(3), () -> drive.remains().findAny().isEmpty());
+        expectAllDocuments();
+    }
+
+    @Test
+    void aRollbackFollowsAPromotionInAnOutage() {
+        deploy(2);
+        String move = hold("cold");
+        bucket.setDown(true);
+        ask(0, role -> role.moves().promote("t", move));
+        world.runFor(ofSeconds(10));
+
+        reach(cancel(move), Step.PURGED);
+
         expectAllDocuments();
     }
 

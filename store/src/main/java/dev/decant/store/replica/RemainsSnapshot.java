@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The intact rows of a folder that was set aside. Any of its rows may be gone, so it has no vector and no lineage. It blocks. */
@@ -30,6 +31,7 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
 
     private final Optional<BlockReader> blocks;
     private boolean showsALog;
+    private volatile Set<Shard> withoutBlocks = Set.of();
 
     /** Its records and its log both name its shards, and either may be lost. */
     RemainsSnapshot(long group, Remains remains, Optional<BlockReader> blocks) {
@@ -104,7 +106,7 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
     public Optional<Row> get(Shard shard, Key key) {
         byte[] rowKey = Layout.rowKey(shard, key);
         List<byte[]> values = new ArrayList<>(1);
-        scanRows(rowKey, Layout.after(rowKey), (same, value) -> values.add(value));
+        scanRows(shard, rowKey, Layout.after(rowKey), (same, value) -> values.add(value));
         return values.stream().flatMap(value -> row(shard, key, value).stream()).reduce(Row::merge);
     }
 
@@ -112,6 +114,7 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
     @Override
     public void scan(Shard shard, Key from, long to, Predicate<Row> visitor) {
         scanRows(
+                shard,
                 Layout.rowKey(shard, from),
                 Layout.rowKey(shard, Key.first(to)),
                 (key, value) ->
@@ -119,8 +122,8 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
     }
 
     /** With the rows of an archive's blocks, for it may be the last folder that knows of them. */
-    private void scanRows(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
-        if (blocks.isEmpty()) {
+    private void scanRows(Shard shard, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+        if (blocks.isEmpty() || withoutBlocks.contains(shard)) {
             remains.scan(Column.ROWS, from, to, visitor);
             return;
         }
@@ -169,6 +172,19 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
         });
         return Optional.of(
                 new LoggedKeys(List.copyOf(keys), Optional.of(reached[0]).filter(it -> keys.size() >= limit)));
+    }
+
+    /** Every version of the shard's record that is left, if it is from after its fill. Their lineages stand for all of its blocks. */
+    public List<ShardRecord> recordsOfFill(Shard shard) {
+        return values(Column.STATE, Layout.recordKey(shard)).stream()
+                .map(it -> Tagged.decode(ShardRecord.class, it))
+                .filter(it -> !it.table().isEmpty() && it.state() != ShardState.PURGED)
+                .toList();
+    }
+
+    /** From now on it shows only the shard's rows that are on the disk. It does not block. */
+    public void passOverBlocksOf(Shard shard) {
+        withoutBlocks = Stream.concat(withoutBlocks.stream(), Stream.of(shard)).collect(Collectors.toSet());
     }
 
     private Optional<Lineage> lineageOf(Shard shard) {

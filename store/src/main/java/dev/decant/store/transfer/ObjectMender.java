@@ -140,7 +140,7 @@ record ObjectMender(Workbench bench, PieceReceiver fills) {
     }
 
     /** Whether whoever has that has the shard's unlogged rows, as a {@link Carrier} judges it. */
-    private static boolean accountsFor(Lineage has, ShardRecord shard, Lineage origin, HashRange hashes) {
+    static boolean accountsFor(Lineage has, ShardRecord shard, Lineage origin, HashRange hashes) {
         return has.covers(origin.within(hashes))
                 || (shard.state() == ShardState.FILLED
                         && has.covers(Ancestry.summaryOf(shard).within(hashes)));

@@ -322,6 +322,44 @@ final class Salvage {
         boolean isSealed = run.shard(shard).state().isSealed();
         Optional<Carry> purge = isSealed ? Optional.ofNullable(from.purges.remove(shard)) : Optional.empty();
         Optional<List<Shard>> keepers = isSealed ? purge.map(Carry::keepers) : Optional.of(List.of(shard));
+        return carryAll(from, shard, purge, keepers).exceptionallyCompose(failure -> {
+            if (Unavailable.Reason.of(failure) != Unavailable.Reason.BAD_OBJECT
+                    || purge.filter(Carry::isOfAStray).isPresent()) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            if (keepers.isEmpty()) {
+                from.unclaimed.add(shard);
+                return CompletableFuture.completedFuture(false);
+            }
+            return passOverKeptFill(from, shard, keepers.get())
+                    .thenCompose(looked -> CompletableFuture.failedFuture(failure));
+        });
+    }
+
+    /** Nothing mends a folder's bad object. The next try does without its blocks, if the keepers' lineages account for those. */
+    private CompletableFuture<Void> passOverKeptFill(Folder from, Shard shard, List<Shard> keepers) {
+        return bench.work(Optional.of(priorityOf(from)), () -> from.rows.recordsOfFill(shard))
+                .thenCompose(records -> Async.map(
+                        keepers,
+                        keeper -> bench.marks()
+                                .ofFilled(bench.site(), keeper)
+                                .thenApply(quorum -> !records.isEmpty()
+                                        && quorum.stream()
+                                                .allMatch(answer -> records.stream()
+                                                        .allMatch(it -> ObjectMender.accountsFor(
+                                                                answer.body().whole(),
+                                                                it,
+                                                                it.lineage(),
+                                                                shard.range().within(keeper.range())))))))
+                .thenAccept(areKept -> {
+                    if (!areKept.contains(false)) {
+                        from.rows.passOverBlocksOf(shard);
+                    }
+                });
+    }
+
+    private CompletableFuture<Boolean> carryAll(
+            Folder from, Shard shard, Optional<Carry> purge, Optional<List<Shard>> keepers) {
         return bench.work(
                         Optional.of(priorityOf(from)), () -> Pages.page(from.rows, shard, KeySpan.of(shard.range()), 1))
                 .thenCompose(first -> {
