@@ -105,7 +105,7 @@ final class ApiServer implements ProcessRole {
                         role.repairs(),
                         components.store(),
                         () -> components.store().charters().get().thenApply(StoreAdmin::idOf)),
-                new BucketRoutes(role.buckets()),
+                new BucketRoutes(role.buckets(), role.backups()),
                 new LevelRoutes(components.store()),
                 new SiteRoutes(loop, components.settings(), components.reports(), role.repairs(), role.siteCommands()),
                 new NodeRoutes(components.ports(), components.settings(), components.nodes(), role.nodes()),

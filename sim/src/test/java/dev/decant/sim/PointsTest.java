@@ -277,6 +277,26 @@ class PointsTest {
     }
 
     @Test
+    void sidesThatHaveRetiredEachOtherPruneOnlyOnAnOperatorsWord() {
+        Cluster cluster = new Cluster(1, "east", "west");
+        cluster.schedule(SHORT);
+        String shared = cluster.point();
+        cluster.retireTheFirstSite();
+        cluster.site = 0;
+        cluster.ask(role -> role.sites().retire(List.of("west")));
+        cluster.delete("t");
+        String later = cluster.point();
+        cluster.world.runFor(PRUNES_WITHIN);
+        cluster.site = 1;
+        assertThat(cluster.restore("t", shared)).contains("first");
+        assertThat(cluster.told).anyMatch(it -> it.contains("decant bucket claim main"));
+
+        cluster.site = 0;
+        cluster.ask(role -> role.backups().claimAllIn("main"));
+        cluster.await(() -> cluster.ids().equals(List.of(later)));
+    }
+
+    @Test
     void aChainThatTheCatalogLacksIsOnlyReported() {
         Cluster cluster = new Cluster(1, "east");
         cluster.schedule(SHORT);

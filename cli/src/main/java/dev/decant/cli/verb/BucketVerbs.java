@@ -12,8 +12,9 @@ import picocli.CommandLine.Parameters;
                   decant bucket claim main --relabel""")
 public final class BucketVerbs {
     @Command(
-            description = "Let this cluster delete in a bucket, after an upgrade or a reboot of all machines."
-                    + " Never do it in a copy of a cluster that still needs the bucket.")
+            description =
+                    "Let this cluster delete in a bucket, after an upgrade, a retirement or a reboot of all machines."
+                            + " Never do it in a copy of a cluster that still needs the bucket.")
     void claim(
             @Mixin ChangeSession.Destructive change,
             @Parameters(paramLabel = "BUCKET", description = "Its name in the topology.") String bucket,

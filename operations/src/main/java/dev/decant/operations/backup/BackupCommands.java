@@ -107,6 +107,11 @@ public final class BackupCommands {
                 .thenApply(shown -> shown.get(0));
     }
 
+    /** An operator's word that no site which has been retired by now needs the points of the bucket's backups. */
+    public CompletableFuture<Void> claimAllIn(String bucket) {
+        return schedules.claimAllIn(bucket);
+    }
+
     public CompletableFuture<Long> generationOf(String name) {
         return schedules.generationOf(name);
     }

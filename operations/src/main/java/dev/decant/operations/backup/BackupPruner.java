@@ -141,7 +141,8 @@ final class BackupPruner {
         return shelf.bucket()
                 .requireMayDelete()
                 .thenCompose(may -> manifestsInUse())
-                .thenAccept(used -> stopIf(!inUse.containsAll(used)));
+                .thenAccept(used -> stopIf(!inUse.containsAll(used)))
+                .thenCompose(unchanged -> new SoleKeepers(bench.ports(), bench.settings()).require(schedule));
     }
 
     private static <T> CompletableFuture<Void> inBatches(List<T> all, Function<List<T>, CompletableFuture<?>> work) {

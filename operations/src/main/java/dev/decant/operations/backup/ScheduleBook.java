@@ -11,6 +11,7 @@ import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.format.Tag;
 import dev.decant.store.format.Tagged;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -30,6 +31,7 @@ final class ScheduleBook {
     private final Ports ports;
     private final Settings settings;
     private final BackupBoard board;
+    private final SoleKeepers keepers;
     private final OperatorRows rows;
     private final OperatorRows prunings;
 
@@ -37,6 +39,7 @@ final class ScheduleBook {
         this.ports = ports;
         this.settings = settings;
         this.board = new BackupBoard(ports, settings.limits());
+        this.keepers = new SoleKeepers(ports, settings);
         this.rows = new OperatorRows(ports, BackupBoard.SCHEDULES);
         this.prunings = new OperatorRows(ports, PRUNINGS);
     }
@@ -63,7 +66,9 @@ final class ScheduleBook {
     }
 
     CompletableFuture<BackupSchedule> change(String name, ScheduleChange change, OptionalLong generation, long micros) {
-        return board.schedules(ports.metadata()::read)
+        return board.schedule(name)
+                .thenCompose(known -> known.isPresent() ? Async.done() : keepers.record(List.of(name)))
+                .thenCompose(noted -> board.schedules(ports.metadata()::read))
                 .thenCompose(all -> rows.change(name, generation, row -> {
                     Optional<BackupSchedule> old = scheduleIn(row);
                     Optional<BackupSchedule> live = old.filter(it -> !it.isEnded());
@@ -106,6 +111,14 @@ final class ScheduleBook {
                         row -> bytesOf(
                                 scheduleIn(row).orElseThrow(() -> unknown(name)).ended()))
                 .thenAccept(written -> {});
+    }
+
+    CompletableFuture<Void> claimAllIn(String bucket) {
+        return board.schedules(ports.metadata()::read)
+                .thenCompose(all -> keepers.record(all.stream()
+                        .filter(it -> it.bucket().equals(bucket))
+                        .map(BackupSchedule::name)
+                        .toList()));
     }
 
     CompletableFuture<Void> notePruning(String name, String problem) {
