@@ -56,6 +56,9 @@ public final class SimulatedBucket {
     /** What calls reach in place of the bucket. */
     private @Nullable NavigableMap<String, byte[]> standIn;
 
+    /** The sites of which a put has landed, and so have a label. */
+    private final Set<Integer> users = new TreeSet<>();
+
     private @Nullable CompletableFuture<Runnable> heldBack;
     private Duration slowest = Duration.ofMillis(20);
     private double failures;
@@ -139,6 +142,10 @@ public final class SimulatedBucket {
     /** Calls reach another world's bucket, until {@link #mount}. */
     public void mistakeFor(SimulatedBucket other) {
         standIn = other.objects;
+    }
+
+    public boolean isUsedBy(int site) {
+        return users.contains(site);
     }
 
     /** What was put into the stand-in is out of reach from now on. */
@@ -331,6 +338,9 @@ public final class SimulatedBucket {
             return call(name, () -> {
                         reached().put(name, bytes.clone());
                         mend(name);
+                        if (!name.startsWith(LABELS)) {
+                            users.add(machine.site());
+                        }
                         puts += name.startsWith(LABELS) ? 0 : 1;
                         return puts;
                     })
