@@ -38,10 +38,8 @@ final class HttpSender {
     CompletableFuture<HttpResponse<byte[]>> send(URI server, Request request) {
         var exchange = http.sendAsync(address(server, request), BodyHandlers.ofByteArray());
         // HttpRequest.timeout ends with the headers, so a server paused in mid-body would hold the call for good.
-        return exchange.thenApply(this::keepToItsSite)
-                .orTimeout(
-                        timeout.toMillis() * (request.isSurvey() ? SURVEY_PATIENCE : 1) + request.waitMillis(),
-                        MILLISECONDS)
+        long millis = timeout.toMillis() * (request.isSurvey() ? SURVEY_PATIENCE : 1) + request.waitMillis();
+        return Timers.orTimeout(exchange.thenApply(this::keepToItsSite), millis)
                 .whenComplete((response, failure) -> exchange.cancel(true));
     }
 

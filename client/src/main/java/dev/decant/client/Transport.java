@@ -169,7 +169,7 @@ final class Transport {
         private CompletableFuture<HttpResponse<byte[]>> retryAfter(long leastMillis) {
             long ceiling = Math.min(LONGEST_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(made - 1, 16));
             long millis = leastMillis + ThreadLocalRandom.current().nextLong(ceiling / 2, ceiling);
-            return Chain.then(supplyAsync(() -> this, delayedExecutor(millis, MILLISECONDS)), Delivery::attempt);
+            return Chain.then(Timers.pause(millis), rested -> attempt());
         }
     }
 
