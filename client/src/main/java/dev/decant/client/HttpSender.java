@@ -1,7 +1,5 @@
 package dev.decant.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

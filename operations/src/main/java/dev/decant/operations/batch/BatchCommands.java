@@ -9,6 +9,7 @@ import dev.decant.operations.batch.MoveBatch.Header;
 import dev.decant.operations.batch.MoveBatch.Progress;
 import dev.decant.operations.plan.DurationEstimate;
 import dev.decant.operations.plan.MovePlan;
+import dev.decant.operations.plan.MoveReason;
 import dev.decant.operations.tables.MoveCommands;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
@@ -216,8 +217,12 @@ public final class BatchCommands {
         if (plan.moves().isEmpty() && plan.problems().isEmpty()) {
             throw new RequestRefused(RequestRefused.Kind.INVALID, "bad-plan", "a plan must have a move");
         }
+        boolean hasSources = plan.moves().stream()
+                .anyMatch(it -> it.because().flatMap(MoveReason::source).isPresent());
         boolean hasReasons = plan.moves().stream().anyMatch(it -> it.because().isPresent());
-        return (hasReasons ? ports.level().require(FormatLevel.V5, "a line with because=") : Async.done())
+        return (hasReasons
+                        ? ports.level().require(hasSources ? FormatLevel.V7 : FormatLevel.V5, "a line with because=")
+                        : Async.done())
                 .thenCompose(reached -> check(plan))
                 .thenApply(review -> {
                     if (!review.problems().isEmpty()) {

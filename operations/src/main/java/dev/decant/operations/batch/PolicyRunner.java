@@ -177,7 +177,10 @@ public final class PolicyRunner {
                                             Long.MAX_VALUE,
                                             () -> policy.goal().propose(new MoveAdvisor(survey, scope)))))
                             .thenCompose(proposal -> apply(
-                                    policy, proposal, MovePlan.parse(proposal.toText(name, Duration.ZERO)), budget));
+                                    policy,
+                                    proposal,
+                                    MovePlan.parse(proposal.toText(name, Duration.ZERO, ports.level()::hasReached)),
+                                    budget));
                 });
     }
 

@@ -6,13 +6,23 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.RecordCodec;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Why a plan proposed a line, as its word {@code because=} says. The move is skipped if that no longer holds when it is about to begin.
  *
  * @param figure what the kind says
+ * @param source tells the storage that the plan saw, unless the figure does. Only from format level 7 on
  */
-public record MoveReason(Kind kind, long figure) {
+public record MoveReason(Kind kind, long figure, Optional<Long> source) {
+    private static final Pattern FORM = Pattern.compile("([a-z]+):([^@]+)(?:@([0-9]{1,12}))?");
+
+    public MoveReason(Kind kind, long figure) {
+        this(kind, figure, Optional.empty());
+    }
+
     public enum Kind implements Coded {
         /** No client has used it for so many milliseconds. */
         IDLE(1),
@@ -36,30 +46,48 @@ public record MoveReason(Kind kind, long figure) {
     }
 
     static MoveReason misplaced(Storage primary) {
-        return new MoveReason(
-                Kind.MISPLACED, Integer.toUnsignedLong(primary.id().hashCode()));
+        return new MoveReason(Kind.MISPLACED, numberOf(primary));
+    }
+
+    MoveReason from(Storage primary) {
+        return kind == Kind.MISPLACED ? this : new MoveReason(kind, figure, Optional.of(numberOf(primary)));
+    }
+
+    /** A plan has chosen its destination, and checked its cooldown, for the storage that it saw. */
+    boolean wasMovedSince(Storage primary) {
+        return (kind == Kind.MISPLACED ? figure : source.orElse(numberOf(primary))) != numberOf(primary);
+    }
+
+    private static long numberOf(Storage storage) {
+        return Integer.toUnsignedLong(storage.id().hashCode());
     }
 
     static MoveReason parse(String text) {
-        String[] parts = text.split(":", 2);
+        Matcher parts = FORM.matcher(text);
         for (Kind kind : Kind.values()) {
-            if (parts.length == 2
-                    && parts[0].equals(nameOf(kind))
-                    && (kind == Kind.IDLE || parts[1].matches("[0-9]{1,12}"))) {
+            if (parts.matches()
+                    && parts.group(1).equals(nameOf(kind))
+                    && (kind == Kind.IDLE || parts.group(2).matches("[0-9]{1,12}"))) {
                 return new MoveReason(
-                        kind, kind == Kind.IDLE ? Durations.parse(parts[1]).toMillis() : Long.parseLong(parts[1]));
+                        kind,
+                        kind == Kind.IDLE ? Durations.parse(parts.group(2)).toMillis() : Long.parseLong(parts.group(2)),
+                        Optional.ofNullable(parts.group(3)).map(Long::valueOf));
             }
         }
         throw new IllegalArgumentException(
                 "leave because= as the plan gave it, or remove it to move the table regardless");
     }
 
+    /** It must end its record. */
     public RecordCodec.Out write(RecordCodec.Out out) {
-        return out.code(kind).number(figure);
+        out.code(kind).number(figure);
+        source.ifPresent(out::number);
+        return out;
     }
 
     public static MoveReason read(RecordCodec.In in) {
-        return new MoveReason(in.code(Kind.class), in.number());
+        return new MoveReason(
+                in.code(Kind.class), in.number(), in.hasMore() ? Optional.of(in.number()) : Optional.empty());
     }
 
     private static String nameOf(Kind kind) {
@@ -69,6 +97,7 @@ public record MoveReason(Kind kind, long figure) {
     @Override
     public String toString() {
         return nameOf(kind) + ":"
-                + (kind == Kind.IDLE ? Durations.format(Duration.ofMillis(figure)) : String.valueOf(figure));
+                + (kind == Kind.IDLE ? Durations.format(Duration.ofMillis(figure)) : String.valueOf(figure))
+                + source.map(it -> "@" + it).orElse("");
     }
 }

@@ -5,7 +5,6 @@ import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.level.ClusterLevel;
-import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.ProtocolLoop;
 import java.time.Duration;
 import java.time.Instant;
@@ -56,8 +55,7 @@ public record PlanCommands(
                 .thenCompose(proposal -> seconds(proposal.moves(), proposal.bytes())
                         .thenApply(seconds -> {
                             String name = kind + "-" + STAMP.format(Instant.ofEpochMilli(loop.wallMicros() / 1000));
-                            String text = proposal.toText(
-                                    name, Duration.ofSeconds(seconds), level.hasReached(FormatLevel.V5));
+                            String text = proposal.toText(name, Duration.ofSeconds(seconds), level::hasReached);
                             return new Proposed(
                                     text, proposal.moves(), proposal.bytes(), seconds, proposal.savedBytes());
                         }));

@@ -2,6 +2,7 @@ package dev.decant.operations.plan;
 
 import dev.decant.mover.capacity.HumanUnits;
 import dev.decant.mover.config.Durations;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.row.Storage;
 import dev.decant.store.format.Group;
@@ -118,11 +119,11 @@ public final class PlanProposal {
     }
 
     public String toText(String batch, Duration time) {
-        return toText(batch, time, true);
+        return toText(batch, time, level -> true);
     }
 
-    /** @param withReasons false while some process could not read them */
-    String toText(String batch, Duration time, boolean withReasons) {
+    /** @param hasReached it leaves out what some process could not read */
+    public String toText(String batch, Duration time, Predicate<FormatLevel> hasReached) {
         List<String> text = new ArrayList<>();
         text.add("# %d moves, %s, about %s".formatted(moves(), HumanUnits.bytes(bytes()), HumanUnits.roughly(time)));
         long saved = savedBytes();
@@ -135,9 +136,14 @@ public final class PlanProposal {
         text.add("batch " + batch);
         lines.values()
                 .forEach(it -> text.add(padded(it.table.name(), 32) + padded(changesOf(it), 20)
-                        + (withReasons ? "because=" + it.reason + " " : "") + "id="
+                        + reasonOf(it, hasReached) + "id="
                         + it.table.ref().id() + " # " + HumanUnits.bytes(it.table.bytes()) + ", " + it.why));
         return String.join("\n", text) + "\n";
+    }
+
+    private static String reasonOf(Line line, Predicate<FormatLevel> hasReached) {
+        MoveReason reason = hasReached.test(FormatLevel.V7) ? line.reason.from(line.table.primary()) : line.reason;
+        return hasReached.test(FormatLevel.V5) ? "because=" + reason + " " : "";
     }
 
     private String changesOf(Line line) {

@@ -27,6 +27,9 @@ public record ReasonCheck(Catalog catalog, StorageSizer sizer, UsageReader usage
     private CompletableFuture<Optional<String>> objectionTo(
             MovePlan.Move line, MoveReason reason, Storage primary, UsageReader.Traffic traffic) {
         String table = line.table().name();
+        if (reason.wasMovedSince(primary)) {
+            return CompletableFuture.completedFuture(Optional.of("it has been moved since"));
+        }
         if (!traffic.silentSites().isEmpty() && reason.kind() != MoveReason.Kind.MISPLACED) {
             throw new Unavailable("word from " + String.join(", ", traffic.silentSites()) + " of what its clients use");
         }
@@ -53,9 +56,7 @@ public record ReasonCheck(Catalog catalog, StorageSizer sizer, UsageReader usage
                                                         .shards()
                                                 > primary.shards(),
                                 "it no longer needs more shards"));
-            case MISPLACED ->
-                CompletableFuture.completedFuture(
-                        unless(reason.equals(MoveReason.misplaced(primary)), "it has been moved since"));
+            case MISPLACED -> CompletableFuture.completedFuture(Optional.empty());
         };
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.protocol.RequestRefused;
+import java.util.Optional;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -38,8 +39,12 @@ class PolicyTermsTest {
     }
 
     @Property
-    void aReasonOutlastsItsPlanFile(@ForAll MoveReason.Kind kind, @ForAll @IntRange int figure, @ForAll String noise) {
-        MoveReason reason = new MoveReason(kind, figure);
+    void aReasonOutlastsItsPlanFile(
+            @ForAll MoveReason.Kind kind,
+            @ForAll @IntRange int figure,
+            @ForAll Optional<Integer> source,
+            @ForAll String noise) {
+        MoveReason reason = new MoveReason(kind, figure, source.map(Integer::toUnsignedLong));
         assertThat(MovePlan.parse("t shards=2 because=" + reason).moves().get(0).because())
                 .contains(reason);
         assertThat(MovePlan.parse("t shards=2 because=x" + noise).problems()).isNotEmpty();

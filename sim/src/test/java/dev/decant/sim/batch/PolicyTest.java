@@ -279,7 +279,22 @@ class PolicyTest {
     }
 
     @Test
-    void soDoesAMoveThatHasWaitedInTheQueue() {
+    void aLineIsSkippedIfItsTableHasBeenMovedSinceThePlan() {
+        fleet.create(List.of("moved", "left"), "hot", "", 1);
+        fleet.world.runFor(ofMinutes(2));
+        String plan = fleet.ask(EAST, server -> server.plans().propose("b", ARCHIVE::propose))
+                .plan()
+                .replaceFirst("batch b-.*", "batch b");
+        fleet.start("moved", "hot", 2, false, 0);
+        fleet.world.runFor(ofMinutes(1));
+        fleet.ask(EAST, server -> server.batches().apply(MovePlan.parse(plan), "test"));
+        fleet.await(ofMinutes(1), () -> fleet.batch().hasEnded());
+
+        assertThat(Stream.of("moved", "left").map(fleet::shapeOf)).containsExactly("hot/2", "cold/1");
+    }
+
+    @Test
+    void aMoveChecksItsReasonAgainIfItHasWaitedInTheQueue() {
         fleet = new Fleet(1, new Limits() {
             @Override
             public int movesAtOnce() {
