@@ -70,6 +70,16 @@ class RightBucketTest {
         world.runFor(LONG);
     }
 
+    /** The objects are put at level 6, but the purge waits for the rise. */
+    private void archiveAndRise() {
+        String move = begin("cold", Optional.empty());
+        await(() -> status(move).step().compareTo(Step.PROMOTED) >= 0);
+        assertThat(bucket.archived()).isNotEmpty();
+        assertThat(bucket.labels()).isEmpty();
+        rise();
+        await(() -> status(move).step() == Step.PURGED);
+    }
+
     private <T> T ask(Function<ServerRole, CompletableFuture<T>> call) {
         return world.await(deployment.servers().get(0).ask(call));
     }
@@ -120,11 +130,12 @@ class RightBucketTest {
     @ValueSource(booleans = {false, true})
     void anEmptyMountPointTakesNoTable(boolean isUpgraded) {
         found(isUpgraded);
-        move("cold");
-        move("hot");
         if (isUpgraded) {
-            rise();
+            archiveAndRise();
+        } else {
+            move("cold");
         }
+        move("hot");
         bucket.unmount();
 
         String move = begin("cold", Optional.empty());
@@ -206,9 +217,8 @@ class RightBucketTest {
     @Test
     void anUpgradedClusterThatHasUsedTheBucketDeletesOnlyOnceItHasClaimed() {
         found(true);
-        move("cold");
+        archiveAndRise();
         List<String> objects = bucket.names();
-        rise();
 
         move("hot");
         world.runFor(LONG.multipliedBy(3));
