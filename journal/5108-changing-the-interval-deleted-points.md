@@ -8,4 +8,4 @@
 
 **Cost.** A script that shortens `keep` needs `--yes`, and one that widens a backup must give an empty prefix.
 
-**Tests.** `LateTriesTest.aScheduleKeepsWhatIsLeftOut…`, `DecantClientTest.aScheduleKeepsWhatIsLeftOut…` and `BucketBackupIT`.
+**Tests.** `LateTriesTest.aScheduleKeepsWhatIsLeftOut…` and `DecantClientTest.aScheduleKeepsWhatIsLeftOut…` fail without it. `BucketBackupIT` has the question.

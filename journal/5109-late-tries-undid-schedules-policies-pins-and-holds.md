@@ -15,8 +15,8 @@
 
 It travels in a header, since a server of 0.7.0 refuses unknown parameters, and the level's hold is needed just while such servers run. The rows are as before, so it needs no format level.
 
-Of the other calls that 0.7.0 added, a home can be given only once, restores and reverts have keys, and a late try of a point or a check makes one more. Pins now also send their table's id.
+Of the other calls that 0.7.0 added, a home can be given only once, restores and reverts have keys, and a late try of a point or a check makes one more. Pins now also send their table's id. The limits and the hold of background work are older, and still lack a generation: a late try there changes only a pace.
 
 **Cost.** One more request for each change, which asks every site. Setting a policy as it already is writes nothing, so that its timer runs on, and so does not outrank an earlier command that never got an answer.
 
-**Tests.** `LateTriesTest`, `DecantClientTest.everyTryOfAChangeOfASetting…` and `OperationCases.aLateTryOfAChangeOfASettingIsRefused`.
+**Tests.** `LateTriesTest` and `DecantClientTest.everyTryOfAChangeOfASetting…` fail without it. `OperationCases.aLateTryOfAChangeOfASettingIsRefused` has the calls.

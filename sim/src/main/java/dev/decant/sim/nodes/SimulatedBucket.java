@@ -258,6 +258,11 @@ public final class SimulatedBucket {
         return spoiled.stream().anyMatch(failure::contains);
     }
 
+    /** Whether the name of such an object has that part. */
+    public boolean hasSpoiledAny(String part) {
+        return spoiled.stream().anyMatch(it -> it.contains(part));
+    }
+
     public Buckets seenFrom(Machine mover) {
         return seenFrom(mover, null);
     }

@@ -69,6 +69,7 @@ final class BackupTraffic {
     /** The tables whose restores were accepted within their points' {@code keep}. From then on a restore holds its point. */
     private final Set<String> begunInTime = new HashSet<>();
 
+    private final List<String> lostInTime = new ArrayList<>();
     private final int firstSite;
     private int site = -1;
     private boolean isOver;
@@ -186,7 +187,20 @@ final class BackupTraffic {
                 new PointChoice(SimulatedBucket.NAME, BACKUP, from, Optional.of(point.id), Optional.empty());
         return server.ask(role ->
                         role.backups().restore(TableRef.named(restore.table), shape, choice, Optional.empty(), "sim"))
-                .thenApply(created -> !hasOutlived(point) && begunInTime.add(restore.table));
+                .whenComplete((created, failure) -> {
+                    if (hasOutlived(point)) {
+                        return;
+                    } else if (failure == null) {
+                        begunInTime.add(restore.table);
+                    } else if (Async.cause(failure) instanceof RequestRefused refusal
+                            && isOfALostPoint(String.valueOf(refusal.getMessage()), point)) {
+                        lostInTime.add(String.valueOf(refusal.getMessage()));
+                    }
+                });
+    }
+
+    private boolean isOfALostPoint(String refusal, Point point) {
+        return refusal.contains(point.id) && !bucket.explains(refusal) && !bucket.hasSpoiledAny(point.id);
     }
 
     /** After the recovery. A new point must end, and it and some earlier ones must restore. */
@@ -198,6 +212,11 @@ final class BackupTraffic {
             points.clear();
         }
         Point last = awaitNewPoint(ending);
+        if (keep.toDays() == 0) {
+            // Then only its keep holds that point, and prunings have their turn.
+            awaitNewPoint(ending);
+            world.runFor(keep.dividedBy(2));
+        }
         List<Restore> earlier = List.copyOf(restores);
         tables.forEach(table -> restoreAtTheEnd(last, table));
         done().stream()
@@ -205,6 +224,9 @@ final class BackupTraffic {
                 .forEach(it -> restoreAtTheEnd(it, random.pick(tables)));
         for (int left = RESTORES_AT_THE_END - tables.size(); left > 0; left--) {
             restoreAtTheEnd(random.pick(done()), random.pick(tables));
+        }
+        if (!lostInTime.isEmpty()) {
+            throw new Violation("backup", "a point is done and within its keep, but %s", lostInTime.get(0));
         }
         ending.eventually("restore", this::unfinished);
         for (Restore restore : restores) {
