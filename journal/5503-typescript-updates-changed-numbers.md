@@ -4,7 +4,7 @@
 
 **Causes.** An `ExactNumber` was known only by its prototype. An integer counted as safe if its double printed alike. Spellings were not kept.
 
-**Fix.** An `ExactNumber` has a field whose value is random for each program, so any copy is known, and no stored document can pass for one. A copy from another program is refused. Only safe integers are numbers. An update writes a number that is still the same with its old text. The package exports `stringify`.
+**Fix.** An `ExactNumber` has a field whose value is random for each program, so any copy is known, and no stored document can pass for one. A copy from another program is refused. An integer is a number only if a double holds it exactly, and prints it alike. An update writes a number that is still the same with its old text, unless its array has changed its length. The package exports `stringify`.
 
 **Not chosen:** `bigint`, or a `toJSON` that throws. Either would make `JSON.stringify` throw in programs that only log a document, and `bigint` does nothing for fractions.
 

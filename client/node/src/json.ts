@@ -20,6 +20,13 @@ export class ExactNumber {
   toString(): string {
     return this.text;
   }
+
+  /** With +, JavaScript would join the texts, and an update would store a string in place of the sum. */
+  [Symbol.toPrimitive](hint: string): string {
+    if (hint === "default")
+      throw new TypeError(`${this.text} is an ExactNumber: use BigInt(), Number() or String() on it`);
+    return this.text;
+  }
 }
 
 // Before Node.js 21, JSON shows no number's text, so such a number goes through as a string that no document can guess.
@@ -43,7 +50,8 @@ export function stringify(doc: object, earlier?: string): string {
   const counterparts = new Map<unknown, unknown>();
   const text: string | undefined = JSON.stringify(doc, function (this: Json, name: string, value: unknown) {
     const before = counterparts.size === 0 ? spelled : (counterparts.get(this) as Json | undefined)?.[name];
-    if (typeof value === "object" && value !== null) counterparts.set(value, before);
+    if (typeof value === "object" && value !== null)
+      counterparts.set(value, hasShifted(value, before) ? undefined : before);
     if (before instanceof ExactNumber && value === Number(before.text) && survives(before.text)) {
       return `${MARK}${before.text}`;
     }
@@ -51,6 +59,10 @@ export function stringify(doc: object, earlier?: string): string {
   });
   if (!text?.startsWith("{")) throw new TypeError("a document must be an object");
   return text.replace(MARKED, "$1");
+}
+
+function hasShifted(value: object, before: unknown): boolean {
+  return Array.isArray(value) && Array.isArray(before) && value.length !== before.length;
 }
 
 function parseKeeping<T>(text: string, isKept: (number: string) => boolean): T {
@@ -71,6 +83,10 @@ function parseKeeping<T>(text: string, isKept: (number: string) => boolean): T {
 function written(value: unknown, beforeToJson: unknown, isInArray: boolean): unknown {
   if (typeof value === "bigint") return `${MARK}${value}`;
   if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`JSON cannot hold ${value}`);
+  // Its digits alone would be those of another integer, which would come back as an ExactNumber.
+  if (typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER && !survives(String(value))) {
+    return `${MARK}${value.toExponential()}`;
+  }
   if (value === null && kindOf(beforeToJson) === "Date") throw new TypeError("JSON cannot hold an invalid Date");
   if (typeof value === "function" || typeof value === "symbol" || (value === undefined && isInArray)) {
     throw new TypeError(`JSON cannot hold this ${typeof value}`);
@@ -91,7 +107,8 @@ function kindOf(value: unknown): string {
 
 function survives(number: string): boolean {
   const value = Number(number);
-  if (/^-?\d+$/.test(number)) return Number.isSafeInteger(value);
+  if (/^-?\d+$/.test(number))
+    return Number.isSafeInteger(value) || (String(value) === number && BigInt(value) === BigInt(number));
   return Number.isFinite(value) && digitsOf(String(value)) === digitsOf(number);
 }
 

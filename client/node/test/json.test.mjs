@@ -49,6 +49,25 @@ test("a large integer is never read as a number, which would be another", () => 
   }
 });
 
+test("a program's own numbers come back as numbers", () => {
+  for (let round = 0; round < 20_000; round++) {
+    const n = (below(2) ? -1 : 1) * below(2e9) * 10 ** below(16) || 1e18;
+    assert.deepEqual(parse(stringify({ n })), { n });
+  }
+  assert.deepEqual(parse('{"n":1000000000000000000}'), { n: 1e18 });
+});
+
+test("adding to an ExactNumber fails, and joins no texts", () => {
+  const id = new ExactNumber("1234567890123456789");
+  assert.throws(() => id + 1, TypeError);
+  assert.equal(BigInt(id), 1234567890123456789n);
+  assert.equal(`${id}`, id.text);
+});
+
+test("an element that has shifted does not take another's spelling", () => {
+  assert.equal(stringify({ all: [2] }, '{"all":[2.0,2]}'), '{"all":[2]}');
+});
+
 test("a document that looks like a copied number is not taken for one", () => {
   const copy = JSON.parse(JSON.stringify(new ExactNumber("1")));
   assert.throws(() => stringify({ n: { ...copy, "decant.exactNumber": "other" } }), TypeError);
