@@ -10,4 +10,4 @@
 
 **Tests.** The stories `a-successor-waits-for-a-replica-that-is-away` and `a-successor-takes-what-only-a-mirror-has`. Without the fix, a second put wins in each. The seeds' checker cannot see that, as it counts a winner across a fence only if a client has read it.
 
-**What stays.** A replaced node or an old disk can bring such a write back later, and a site that is still joining is not asked.
+**What stays.** A replaced node or an old disk can bring such a write back later. So can a replica that missed a purge from before the retirement. A site that is still joining is not asked.

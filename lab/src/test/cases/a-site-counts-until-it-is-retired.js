@@ -12,8 +12,8 @@ probe('a-site-counts-until-it-is-retired', async () => {
     fs.writeFileSync(file, JSON.stringify({...JSON.parse(fs.readFileSync(file)), sites: [east.site]}));
     await kill(p);
     decant('cluster', 'start', p.name);
-    await until(120, `${p.name} is not ready`, async () => (await call(p, 'GET', '/readyz')).status === 200);
   }
+  await until(120, `${east.name} is not ready`, async () => (await call(east, 'GET', '/readyz')).status === 200);
   const listed = (await call(east, 'GET', '/v1/sites')).json.sites.map(it => it.name);
   promise(listed.includes(west.site), `the sites are ${listed}`);
 

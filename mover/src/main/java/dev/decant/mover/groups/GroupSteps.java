@@ -12,6 +12,7 @@ import dev.decant.protocol.catalog.CopyTotals;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.move.StepWork;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -62,8 +64,10 @@ public final class GroupSteps implements StepWork {
     private final Pacer handovers;
     private final MarkerCollection collection;
     private final Cohorts cohorts;
+    private final Function<TableFacts, CompletableFuture<Void>> requireCaughtUp;
     private final SharedRounds<Long, Long, LogVector> leftLogs;
 
+    /** @param requireCaughtUp fails while this site has yet to gather a retired site's last writes to the table */
     public GroupSteps(
             Ports ports,
             Settings settings,
@@ -72,7 +76,9 @@ public final class GroupSteps implements StepWork {
             LostShards lost,
             Pacer moves,
             Pacer handovers,
-            Cohorts cohorts) {
+            Cohorts cohorts,
+            Function<TableFacts, CompletableFuture<Void>> requireCaughtUp) {
+        this.requireCaughtUp = requireCaughtUp;
         this.ports = ports;
         this.settings = settings;
         this.copies = copies;
@@ -106,12 +112,15 @@ public final class GroupSteps implements StepWork {
                                 .thenCompose(noted -> carry(task, incarnation, handovers, Precedence.Rank.NONE))
                                 .thenCompose(carried -> carryBack(task, incarnation));
                     case COPIED ->
-                        settings.withEverySite(
-                                        sites -> passBarriers(task, incarnation).thenAccept(passed -> {}))
+                        // Once the table has left a copy, nothing would wait for a replica of it that is away.
+                        (task.order().kind() == Order.Kind.MOVE ? requireCaughtUp.apply(task.facts()) : Async.done())
+                                .thenCompose(caughtUp -> settings.withEverySite(
+                                        sites -> passBarriers(task, incarnation).thenAccept(passed -> {})))
                                 .thenCompose(passed -> carryAndRecordTerms(task, incarnation));
                     case PROMOTED ->
                         Erasures.noteUndone(ports.metadata(), settings.site(), incarnation)
                                 .thenCompose(noted -> lost.switches().close(task.table(), incarnation));
+                    case EXPIRED -> requireCaughtUp.apply(task.facts());
                     case PURGED -> purge(task, incarnation);
                     default -> Async.done();
                 };

@@ -75,6 +75,19 @@ final class HomeChange {
                 .thenCompose(is -> is ? CompletableFuture.completedFuture(true) : isDueAsGuest(setting, facts));
     }
 
+    /** Whether this site has yet to hear every replica before it decides. Others only yield, and a table's first home need not wait. */
+    static CompletableFuture<Boolean> owesACatchUp(Setting setting, TableFacts facts) {
+        Settings settings = setting.settings;
+        TableHome home = facts.current().map(facts::homeOf).orElse(TableHome.NONE);
+        String site = home.latest().site();
+        boolean succeeds = settings.retiredSites().contains(site)
+                ? settings.sites().get(0).equals(settings.site())
+                : site.equals(settings.site())
+                        && !home.isDeciding()
+                        && !settings.retiredSites().isEmpty();
+        return succeeds ? CompletableFuture.completedFuture(true) : isDueAsGuest(setting, facts);
+    }
+
     private static CompletableFuture<Boolean> isDueAsGuest(Setting setting, TableFacts facts) {
         Settings settings = setting.settings;
         List<String> retired = settings.retiredSites();

@@ -11,6 +11,7 @@ import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.documents.TableViews;
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.rounds.Rounds;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
@@ -81,6 +82,16 @@ public final class HomeKeeper {
 
     public void notice(TableFacts facts) {
         Async.detach(takeUpIfDue(facts));
+    }
+
+    /** Fails while this site has yet to succeed the table's retired home, or to catch up after its host's retirement. */
+    public CompletableFuture<Void> requireCaughtUp(TableFacts facts) {
+        return HomeChange.owesACatchUp(setting, facts).thenAccept(owes -> {
+            if (owes) {
+                throw new Unavailable(
+                        "every replica of the table to give up a retired site's last writes, or be replaced");
+            }
+        });
     }
 
     private CompletableFuture<Void> takeUpIfDue(TableFacts facts) {
