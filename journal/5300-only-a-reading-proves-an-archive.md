@@ -27,7 +27,7 @@ The replica has only each block's first and last key, and its checksum. It must 
 
 These were argued, and only the last was built. With no later write it gives the very same object, which mends the neighbours too. In `BadObjectsTest` four later writes leave four rows on the disk.
 
-The first plan refused every donor across a collection. But a collecting fill never puts an old marker into a block, so leaving those out again is enough. A *later* collection is still no donor, as it lacks the archive's markers.
+The first plan refused every donor across a collection. But a collecting fill never puts an old marker into a block, so leaving those out again is enough. A *later* collection was at first no donor, as it lacks the archive's markers. A test then showed that its cancel keeps the last copy where no call reaches it. It now counts from its `mirroring` on, when the whole table does without those markers, unless the disk has an old document that one of them may have hidden.
 
 ## What it costs
 

@@ -19,7 +19,9 @@ import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeyPage;
 import dev.decant.protocol.row.KeySpan;
+import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.nodes.Drive;
 import dev.decant.sim.nodes.SimulatedBucket;
@@ -318,6 +320,49 @@ class BadObjectsTest {
         reach(cancel(out), Step.PURGED);
 
         expectAllDocuments();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCollectingMirrorOutlastsItsSourcesObjects(boolean isCancelled) {
+        deploy(1);
+        delete("k2");
+        move("cold", ZERO);
+        world.runFor(ofSeconds(15));
+        String out =
+                reach(begin("hot", 2, new Order.Terms(ZERO, true, 0, "", Optional.of(ofSeconds(1)))), Step.CONSISTENT);
+        put(0, "k1", "{\"second\":1}");
+        hitAll(Fault.LOST);
+
+        if (isCancelled) {
+            reach(cancel(out), Step.PURGED);
+        } else {
+            ask(0, role -> role.moves().promote("t", out));
+            reach(out, Step.PURGED);
+        }
+
+        expectAllDocuments();
+    }
+
+    /** The mirror has dropped the marker, and only the lost object hid the older document on the archive's disks. */
+    @Test
+    void aCollectingMirrorBringsNoDeletedDocumentBack() {
+        deploy(1);
+        delete("k2");
+        world.runFor(ofSeconds(15));
+        Storage archive = status(move("cold", ZERO)).order().target().orElseThrow();
+        Row late = Row.document(Key.of("k2"), new Version(1, 1), "{}".getBytes(UTF_8));
+        ask(0, role -> deployment.clientOf(role).rows().write(archive, List.of(late), true));
+        world.runFor(ofSeconds(15));
+        String out =
+                reach(begin("hot", 2, new Order.Terms(ZERO, true, 0, "", Optional.of(ofSeconds(1)))), Step.CONSISTENT);
+        hitAll(Fault.LOST);
+
+        cancel(out);
+        world.runFor(ofMinutes(1));
+
+        assertThat(events).contains(Event.OBJECT_MENDED);
+        assertThat(get("k2")).isIn("absent", FAILS);
     }
 
     @Test

@@ -126,7 +126,12 @@ final class BadObjects {
                 .run(
                         holder,
                         ArchiveCalls.MEND,
-                        new ArchiveCalls.MendObjects(damage, donors, isCopiedEverywhere, floor),
+                        new ArchiveCalls.MendObjects(
+                                damage,
+                                donors,
+                                isCopiedEverywhere,
+                                floor,
+                                areOlder(donors, archive) ? 0 : incarnation.markerFloor()),
                         () -> true)
                 .thenAccept(mended -> {});
         // The object may be back. If the bucket or the replica is away, no donor would help.
@@ -141,6 +146,11 @@ final class BadObjects {
         });
     }
 
+    /** An earlier copy has every marker that the archive's fill brought. */
+    private static boolean areOlder(List<Donor> donors, Storage archive) {
+        return donors.stream().allMatch(it -> it.shard().storage().compareTo(archive.id()) < 0);
+    }
+
     private List<Source> sourcesOf(TableIncarnation incarnation, Storage archive) {
         Stream<Source> otherCopies = incarnation.storages(settings.sites()).stream()
                 .filter(it ->
@@ -152,10 +162,12 @@ final class BadObjects {
         return Stream.concat(otherCopies, twins).toList();
     }
 
-    /** No lineage tells that a later copy has collected. Without its markers, the archive could take deleted documents back. */
+    /** No lineage tells that a later copy has collected. Only from its {@code mirroring} on does the table do without those markers. */
     private static boolean mayLackMarkersOf(Storage archive, Storage copy, TableIncarnation incarnation) {
         return incarnation.orders().stream()
-                .filter(it -> it.order().collects() && it.rank().isAboveMakerOf(archive))
+                .filter(it -> it.order().collects()
+                        && !it.reached(Step.MIRRORING)
+                        && it.rank().isAboveMakerOf(archive))
                 .anyMatch(it -> !it.rank().isAboveMakerOf(copy));
     }
 

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Gives an archive's replica the rows of a bad object anew. They go into a new object, whose blocks end where the old ones did: if no row
@@ -34,6 +35,14 @@ public final class ObjectRewriter {
      */
     public record Donation(List<Row> filled, List<Row> others, Key end) {}
 
+    /**
+     * Of collections, or 0.
+     *
+     * @param ofShard it was filled without the deletion markers up to this, and must not get their keys back
+     * @param ofTable the donor may lack those up to this
+     */
+    public record Floors(long ofShard, long ofTable) {}
+
     private final Core core;
     private final Archive archive;
     private final ObjectAudit audit;
@@ -47,14 +56,13 @@ public final class ObjectRewriter {
     /**
      * Done once the shard has no bad object. It mends all that it can before it fails.
      *
-     * @param floor the shard was filled without the deletion markers up to this, and must not get their keys back
      * @param donor gives the start of a span
      * @param write logs rows
      */
     public CompletableFuture<Void> mend(
             Shard shard,
             List<String> suspects,
-            long floor,
+            Floors floors,
             Function<KeySpan, CompletableFuture<Donation>> donor,
             Function<List<Row>, CompletableFuture<Void>> write,
             BooleanSupplier wanted) {
@@ -68,7 +76,7 @@ public final class ObjectRewriter {
                                 : audit.blocksOf(it.getKey(), it.getValue())
                                         .thenCompose(blocks -> blocks.isEmpty()
                                                 ? Async.done()
-                                                : new Rewrite(shard, blocks, floor).run(donor, write))
+                                                : new Rewrite(shard, blocks, floors).run(donor, write))
                                         .thenRun(() -> {
                                             audit.hasMended(it.getKey());
                                             core.record(Event.OBJECT_MENDED, it.getKey());
@@ -86,17 +94,17 @@ public final class ObjectRewriter {
     private final class Rewrite {
         final Shard shard;
         final List<Block> old;
-        final long floor;
+        final Floors floors;
         final ObjectBuilder object;
         KeySpan rest;
 
         /** The old block that the next row may lie in. */
         int at;
 
-        Rewrite(Shard shard, List<Block> old, long floor) {
+        Rewrite(Shard shard, List<Block> old, Floors floors) {
             this.shard = shard;
             this.old = old;
-            this.floor = floor;
+            this.floors = floors;
             this.object = new ObjectBuilder(
                     core.context().ports().buckets().compressor(), core.limits().archiveBlockBytes());
             this.rest = new KeySpan(
@@ -114,8 +122,12 @@ public final class ObjectRewriter {
                             () -> !rest.isEmpty(),
                             () -> donor.apply(rest)
                                     .thenCompose(page -> {
+                                        KeySpan span = rest.before(page.end());
                                         rest = rest.beyond(page.end());
-                                        return core.read(snapshot -> take(page, snapshot.local()));
+                                        return core.read(snapshot -> {
+                                            requireNoRevival(span, page, snapshot.local());
+                                            return take(page, snapshot.local());
+                                        });
                                     })
                                     .thenCompose(rows -> rows.isEmpty() ? Async.done() : write.apply(rows))))
                     .thenCompose(written -> core.workers()
@@ -123,6 +135,33 @@ public final class ObjectRewriter {
                     // Only now do the disk and the new object together have all that the old blocks had.
                     .thenCompose(built -> archive.replace(shard, old, built))
                     .whenComplete((done, failure) -> room.close());
+        }
+
+        /**
+         * An old document of the disk that the donor knows nothing of may have been hidden by a marker in the bad object. Its reason lets the
+         * other objects be mended. It blocks.
+         */
+        void requireNoRevival(KeySpan span, Donation page, Snapshot disk) {
+            if (floors.ofTable == 0) {
+                return;
+            }
+            Set<Key> known = Stream.concat(page.filled().stream(), page.others().stream())
+                    .map(Row::key)
+                    .collect(Collectors.toSet());
+            disk.glance(shard, span, row -> {
+                Row own = row.row();
+                if (!known.contains(own.key())
+                        && own.isWritten()
+                        && !own.isDeletion()
+                        && own.isRootedUpTo(floors.ofTable)) {
+                    throw new Unavailable(
+                            Unavailable.Reason.BAD_OBJECT,
+                            "a copy that has the deletion markers of "
+                                    + old.get(0).object(),
+                            null);
+                }
+                return true;
+            });
         }
 
         /** Gives the rows that are for the disk. It blocks. */
@@ -139,7 +178,7 @@ public final class ObjectRewriter {
                     at++;
                 }
                 Optional<RowHead> own = disk.raw().get(Disk.Column.ROWS, key).map(it -> Layout.head(row.key(), it));
-                boolean isCollected = floor != 0 && new Glance.Whole(row).isMarkerUpTo(floor);
+                boolean isCollected = floors.ofShard != 0 && new Glance.Whole(row).isMarkerUpTo(floors.ofShard);
                 if (old.get(at).beginsAfter(key)
                         || own.map(it -> it.covers(row.head())).orElse(isCollected)) {
                     continue;

@@ -61,12 +61,14 @@ public final class ArchiveCalls {
      * @param donors the shards of one copy that share hashes with this one. With none, the replica only looks again
      * @param isCopiedEverywhere whether every site has given its replicas of the shard all that any site's fill brought
      * @param floor that of the collection which made the shard, or 0
+     * @param floorOfTable up to where the donors may lack deletion markers, or 0
      */
     public record MendObjects(
             @Tag(1) Damage damage,
             @Tag(2) List<Donor> donors,
             @Tag(3) boolean isCopiedEverywhere,
-            @Tag(4) long floor) {}
+            @Tag(4) long floor,
+            @Tag(5) long floorOfTable) {}
 
     /** @param forQuorum whether the donor must first have all that its site's quorum has */
     record AskDonation(

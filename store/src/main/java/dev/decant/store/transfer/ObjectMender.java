@@ -83,7 +83,7 @@ record ObjectMender(Workbench bench, PieceReceiver fills) {
                 .mend(
                         shard,
                         order.damage().objects(),
-                        order.floor(),
+                        new ObjectRewriter.Floors(order.floor(), order.floorOfTable()),
                         span -> ask(order, span),
                         rows -> bench.run().write(shard, rows, false),
                         wanted);
