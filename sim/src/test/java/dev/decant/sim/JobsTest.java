@@ -559,6 +559,24 @@ class JobsTest {
     }
 
     @Test
+    void restoresThatOnlyWaitForASiteHoldUpNoneThatCanBeFilled() {
+        deploy();
+        KEYS.subList(1, KEYS.size())
+                .forEach(key -> ask(EAST, role -> role.documents().delete(TABLE, Key.of(key))));
+        PointChoice point = point();
+        String file = lastFile();
+        bucket.failAlways(file);
+        deployment.movers().get(0).machine().crash();
+        List<String> names = IntStream.range(0, 260).mapToObj(it -> "r" + it).toList();
+        names.forEach(it -> restore(EAST, it, "hot", point, Optional.empty()));
+        await(() -> names.stream().allMatch(it -> table(EAST, it).primary().isPresent()));
+        world.backend().cutOff(WEST, true, true);
+        mend(file);
+
+        names.forEach(it -> await(() -> !table(EAST, it).isRestoring()));
+    }
+
+    @Test
     void askingAfterOneRestoreReadsNoneOfTheOthers() {
         deploy();
         PointChoice point = point();

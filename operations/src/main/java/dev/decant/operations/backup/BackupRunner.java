@@ -21,7 +21,6 @@ import dev.decant.store.port.Buckets;
 import dev.decant.store.port.DamagedObject;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -44,12 +43,17 @@ public final class BackupRunner {
     /** @param age since its last whole point began, or else since it was made */
     public record Age(String backup, Duration age, Duration every) {}
 
+    private record Lane(BackupJob.Kind kind, boolean onlySpreads) {}
+
     private final BackupBench bench;
     private final BackupBoard board;
     private final Predicate<String> owns;
     private final PeriodicTask polls;
     private final Set<String> running = new HashSet<>();
-    private final Map<BackupJob.Kind, Integer> runningJobs = new EnumMap<>(BackupJob.Kind.class);
+    private final Map<Lane, Integer> runningJobs = new HashMap<>();
+
+    /** The restores that only wait for the other sites. In a cut they must not keep the places of those that can be filled. */
+    private final Set<String> filled = new HashSet<>();
 
     /** By this process's own clock, for the backups that it sees to. */
     private final Map<String, Long> scheduledAt = new HashMap<>();
@@ -138,17 +142,22 @@ public final class BackupRunner {
 
     private void notice(BackupJob job) {
         BackupJob.Kind kind = job.kind();
-        if (isHere(job.site()) && runningJobs.getOrDefault(kind, 0) < atOnce(kind)) {
-            begin(workOf(job), () -> {
-                runningJobs.merge(kind, 1, Integer::sum);
+        String work = workOf(job);
+        Lane lane = new Lane(kind, filled.contains(work));
+        if (isHere(job.site()) && runningJobs.getOrDefault(lane, 0) < atOnce(kind)) {
+            begin(work, () -> {
+                runningJobs.merge(lane, 1, Integer::sum);
                 return Async.call(() -> run(job))
-                        .whenComplete((done, failure) -> runningJobs.merge(kind, -1, Integer::sum));
+                        .whenComplete((done, failure) -> runningJobs.merge(lane, -1, Integer::sum));
             });
+        }
+        if (lane.onlySpreads && !isMine(work)) {
+            filled.remove(work);
         }
         if (kind == BackupJob.Kind.REVERT
                 && !job.isDryRun()
                 && !job.site().equals(bench.settings().site())) {
-            begin("yield to " + workOf(job), new RevertFacts(bench, job)::yieldIfOwed);
+            begin("yield to " + work, new RevertFacts(bench, job)::yieldIfOwed);
         }
     }
 
@@ -227,6 +236,7 @@ public final class BackupRunner {
     }
 
     private CompletableFuture<Void> run(BackupJob polled) {
+        boolean onlySpreads = filled.remove(workOf(polled));
         return board.job(polled.key()).thenCompose(open -> {
             if (open.isEmpty()) {
                 return Async.done();
@@ -234,7 +244,12 @@ public final class BackupRunner {
             BackupJob job = open.get();
             JobRun run = new JobRun(bench, job, () -> isMine(workOf(job)));
             if (job.kind() == BackupJob.Kind.RESTORE) {
-                return new TableRestorer(run).restore().thenCompose(isOver -> isOver ? board.close(job) : Async.done());
+                return new TableRestorer(run).restore(onlySpreads).thenCompose(rest -> {
+                    if (rest == TableRestorer.Rest.SPREADING) {
+                        filled.add(workOf(job));
+                    }
+                    return rest == TableRestorer.Rest.NOTHING ? board.close(job) : Async.done();
+                });
             }
             return board.outcome(job.kind(), job.subject(), job.id())
                     .thenCompose(said -> {

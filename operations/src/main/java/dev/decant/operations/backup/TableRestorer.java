@@ -30,6 +30,13 @@ import java.util.stream.IntStream;
 final class TableRestorer {
     private static final Duration LANDS_WITHIN = Duration.ofDays(7);
 
+    /** What is left to do after a run. */
+    enum Rest {
+        NOTHING,
+        SPREADING,
+        ALL
+    }
+
     private final JobRun run;
     private final BackupBench bench;
     private final TableRef table;
@@ -42,21 +49,26 @@ final class TableRestorer {
         this.pace = new RestorePace(bench);
     }
 
-    /** Whether nothing is left to do. A job is written before its creation, which may land late or never. */
-    CompletableFuture<Boolean> restore() {
+    /**
+     * A job is written before its creation, which may land late or never.
+     *
+     * @param spreads whether this run is to wait for the other sites, if this one has all rows
+     */
+    CompletableFuture<Rest> restore(boolean spreads) {
         return bench.catalog().load(table.name()).thenCompose(facts -> {
             Optional<TableIncarnation> created =
                     table.in(facts).filter(it -> it.primary().isPresent());
             if (created.isEmpty()) {
                 boolean neverLanded = table.in(facts).isEmpty()
                         && bench.store().micros() - run.job().micros() > LANDS_WITHIN.toMillis() * 1000;
-                return completedFuture(neverLanded || facts.hasEnded(run.job().incarnation()));
+                return completedFuture(
+                        neverLanded || facts.hasEnded(run.job().incarnation()) ? Rest.NOTHING : Rest.ALL);
             }
             TableRestore restore = facts.restoreOf(created.get());
             if (!restore.isOpen()
                     || restore.awaitsClient()
                     || restore.failureIn(bench.settings().site()).isPresent()) {
-                return completedFuture(true);
+                return completedFuture(Rest.NOTHING);
             }
             String source = restore.source().orElseThrow();
             return (restore.hasBegun() ? Async.done() : bench.record(table, Phase.BEGUN, source))
@@ -64,41 +76,44 @@ final class TableRestorer {
                             () -> bench.catalog()
                                     .load(table.name())
                                     .thenApply(now -> now.hasEnded(run.job().incarnation())),
-                            () -> fillAndSpread(restore, BackupSource.parse(source))))
-                    .thenApply(whole -> true)
+                            () -> fillAndSpread(restore, BackupSource.parse(source), spreads)))
                     .exceptionallyCompose(failure -> {
                         if (Async.cause(failure) instanceof DamagedObject damage) {
                             return bench.record(table, Phase.FAILED, String.valueOf(damage.getMessage()))
-                                    .thenApply(recorded -> true);
+                                    .thenApply(recorded -> Rest.NOTHING);
                         }
                         // A refusal means that the table has been deleted, as the next run will see.
                         return Async.cause(failure) instanceof RequestRefused
-                                ? completedFuture(false)
+                                ? completedFuture(Rest.ALL)
                                 : failedFuture(failure);
                     });
         });
     }
 
     /** A guest's rows lie in its host, and would be lost with that. So it too serves the table only once every site has them. */
-    private CompletableFuture<Void> fillAndSpread(TableRestore restore, BackupSource source) {
+    private CompletableFuture<Rest> fillAndSpread(TableRestore restore, BackupSource source, boolean spreads) {
         String site = bench.settings().site();
-        String placement = restore.table().primary().orElseThrow().placement();
-        CompletableFuture<Void> spread;
         if (restore.isWholeIn(site)) {
-            spread = spread();
-        } else if (bench.settings().placements().isIn(placement, site)) {
-            spread = run.announce()
+            return spreads ? spread().thenCompose(passed -> recordWhole()) : completedFuture(Rest.SPREADING);
+        }
+        if (bench.settings()
+                .placements()
+                .isIn(restore.table().primary().orElseThrow().placement(), site)) {
+            return run.announce()
                     .thenCompose(announced -> fill(source, 0))
                     .thenCompose(filled -> bench.record(table, Phase.WHOLE_IN, site))
-                    .thenCompose(recorded -> spread());
-        } else {
-            spread = run.announce()
-                    .thenCompose(announced -> run.persist(bench::retirements))
-                    .thenCompose(retirements -> fill(source, retirements)
-                            .thenCompose(filled -> spread())
-                            .thenCompose(passed -> bench.requireRetirements(retirements)));
+                    .thenApply(recorded -> Rest.SPREADING);
         }
-        return spread.thenCompose(passed -> bench.record(table, Phase.WHOLE, ""));
+        return run.announce()
+                .thenCompose(announced -> run.persist(bench::retirements))
+                .thenCompose(retirements -> fill(source, retirements)
+                        .thenCompose(filled -> spread())
+                        .thenCompose(passed -> bench.requireRetirements(retirements)))
+                .thenCompose(sure -> recordWhole());
+    }
+
+    private CompletableFuture<Rest> recordWhole() {
+        return bench.record(table, Phase.WHOLE, "").thenApply(recorded -> Rest.NOTHING);
     }
 
     private CompletableFuture<Void> fill(BackupSource source, int retirements) {
