@@ -6,6 +6,6 @@
 
 **Fix.** The client has a timer of its own, which hands each timeout and pause to the future's default executor.
 
-**Cost.** One thread, which ends after an idle minute.
+**Cost.** One thread, which ends after an idle minute. The JDK lets about 256 callbacks wait at once. A further one now gets `Unanswered`, where a second outside test met the JDK's own exception. That has no test.
 
 **Test.** `TimersTest`.

@@ -2,6 +2,7 @@ package dev.decant.client;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 
 /** A request that has not been sent yet. Either way of sending it fails with a {@link DecantException}. */
@@ -19,6 +20,9 @@ public interface Call<T> {
             answer.cancel(true);
             Thread.currentThread().interrupt();
             throw new DecantException.Unanswered("interrupted while waiting for an answer", true, e);
+        } catch (RejectedExecutionException e) {
+            answer.cancel(true);
+            throw new DecantException.Unanswered("too many callbacks of the JDK's common pool are waiting", true, e);
         } catch (ExecutionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
         }
