@@ -10,4 +10,4 @@
 
 **What stays.** A rollback is not held, since a catch-up may need it to mend the primary. So a guest that rolls a table back off its lost host's placement patches at once.
 
-**Test.** The story `a-move-waits-for-a-retired-homes-last-writes`.
+**Tests.** The story `a-move-waits-for-a-retired-homes-last-writes`. The two outside cases are in `by-hand/`. They demanded that the move end, and now go on after 25 s whether or not it has.

@@ -12,7 +12,6 @@ import dev.decant.protocol.catalog.CopyTotals;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
-import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.move.StepWork;
@@ -35,7 +34,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -64,10 +62,9 @@ public final class GroupSteps implements StepWork {
     private final Pacer handovers;
     private final MarkerCollection collection;
     private final Cohorts cohorts;
-    private final Function<TableFacts, CompletableFuture<Void>> requireCaughtUp;
+    private final CatchUps catchUps;
     private final SharedRounds<Long, Long, LogVector> leftLogs;
 
-    /** @param requireCaughtUp fails while this site has yet to gather a retired site's last writes to the table */
     public GroupSteps(
             Ports ports,
             Settings settings,
@@ -77,8 +74,8 @@ public final class GroupSteps implements StepWork {
             Pacer moves,
             Pacer handovers,
             Cohorts cohorts,
-            Function<TableFacts, CompletableFuture<Void>> requireCaughtUp) {
-        this.requireCaughtUp = requireCaughtUp;
+            CatchUps catchUps) {
+        this.catchUps = catchUps;
         this.ports = ports;
         this.settings = settings;
         this.copies = copies;
@@ -95,12 +92,13 @@ public final class GroupSteps implements StepWork {
     @Override
     public CompletableFuture<CopyTotals> perform(MoveTask task, Step step, TableIncarnation incarnation) {
         if (step == Step.CREATED && task.order().target().isPresent()) {
-            return task.order().collects()
-                    ? collection.prepare(task, incarnation).thenCompose(prepared -> {
-                        task.mayWaitFor(() -> obstacle(step));
-                        return prefill(task, incarnation);
-                    })
-                    : prefill(task, incarnation);
+            return catchUps.noteNewCopy(task)
+                    .thenCompose(noted -> task.order().collects()
+                            ? collection.prepare(task, incarnation).thenCompose(prepared -> {
+                                task.mayWaitFor(() -> obstacle(step));
+                                return prefill(task, incarnation);
+                            })
+                            : prefill(task, incarnation));
         }
         CompletableFuture<Void> work =
                 switch (step) {
@@ -113,14 +111,14 @@ public final class GroupSteps implements StepWork {
                                 .thenCompose(carried -> carryBack(task, incarnation));
                     case COPIED ->
                         // Once the table has left a copy, nothing would wait for a replica of it that is away.
-                        (task.order().kind() == Order.Kind.MOVE ? requireCaughtUp.apply(task.facts()) : Async.done())
+                        (task.order().kind() == Order.Kind.MOVE ? catchUps.requireCaughtUp(task.facts()) : Async.done())
                                 .thenCompose(caughtUp -> settings.withEverySite(
                                         sites -> passBarriers(task, incarnation).thenAccept(passed -> {})))
                                 .thenCompose(passed -> carryAndRecordTerms(task, incarnation));
                     case PROMOTED ->
                         Erasures.noteUndone(ports.metadata(), settings.site(), incarnation)
                                 .thenCompose(noted -> lost.switches().close(task.table(), incarnation));
-                    case EXPIRED -> requireCaughtUp.apply(task.facts());
+                    case EXPIRED -> catchUps.requireCaughtUp(task.facts());
                     case PURGED -> purge(task, incarnation);
                     default -> Async.done();
                 };

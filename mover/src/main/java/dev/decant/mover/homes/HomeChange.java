@@ -8,11 +8,14 @@ import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.HomeClaim;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableHome;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.level.FormatLevel;
+import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
@@ -86,6 +89,46 @@ final class HomeChange {
                         && !home.isDeciding()
                         && !settings.retiredSites().isEmpty();
         return succeeds ? CompletableFuture.completedFuture(true) : isDueAsGuest(setting, facts);
+    }
+
+    /**
+     * A guest that owes a catch-up only for a copy which no client has used yet says at once that it has caught up. It reads the facts
+     * after the retirements, so the copy was still unused when those were complete.
+     */
+    static CompletableFuture<Void> noteNewCopy(Setting setting, MoveTask task) {
+        List<String> retired = setting.settings.retiredSites();
+        Order order = task.order();
+        boolean isNew = order.kind() == Order.Kind.MOVE || order.kind() == Order.Kind.CREATION;
+        return isDueAsGuest(setting, task.facts())
+                .thenCompose(isDue -> isDue && isNew
+                        ? setting.claims
+                                .catalog()
+                                .load(task.table())
+                                .thenCompose(facts -> noteNewCopy(setting, facts, order, retired))
+                        : Async.done());
+    }
+
+    private static CompletableFuture<Void> noteNewCopy(
+            Setting setting, TableFacts facts, Order order, List<String> retired) {
+        String site = setting.settings.site();
+        Optional<TableIncarnation> unused = facts.current()
+                .filter(it -> it.top().rank().equals(order.rank())
+                        && !it.top().reached(Step.MIRRORING)
+                        && it.top().confirmation(Step.CREATED, site).isEmpty());
+        if (unused.isEmpty()) {
+            return Async.done();
+        }
+        TableHome home = facts.homeOf(unused.get());
+        HomeClaim claim =
+                home.isOpen() && home.latest().site().equals(site) ? home.latest() : TableHome.claimOfGuest(site);
+        Fact opened = new Fact.OfHome(unused.get().number(), claim, Fact.OfHome.Stage.OPENED, retired);
+        return setting.guest
+                .hostsOf(unused.get().storages(setting.settings.sites()).stream()
+                        .filter(it -> !order.targets(it))
+                        .toList())
+                .thenCompose(others -> home.hasOutlived(site, GuestHome.lost(others, retired))
+                        ? setting.claims.catalog().record(facts.table(), List.of(opened))
+                        : Async.done());
     }
 
     private static CompletableFuture<Boolean> isDueAsGuest(Setting setting, TableFacts facts) {

@@ -4,12 +4,14 @@ import dev.decant.mover.agreement.BarrierRepair;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
+import dev.decant.mover.groups.CatchUps;
 import dev.decant.mover.groups.LastWrites;
 import dev.decant.mover.membership.MoverMembership;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.documents.TableViews;
 import dev.decant.protocol.level.FormatLevel;
+import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.rounds.Rounds;
@@ -32,7 +34,7 @@ import java.util.stream.Collectors;
  * Finds the tables whose home needs a mover, and takes each through its {@link HomeChange}. It finds them in the index of claims, by a
  * scan of all tables after a retirement, and among the facts that this mover reads for other work.
  */
-public final class HomeKeeper {
+public final class HomeKeeper implements CatchUps {
     private static final int TABLES_AT_ONCE = 256;
 
     private final Ports ports;
@@ -84,7 +86,12 @@ public final class HomeKeeper {
         Async.detach(takeUpIfDue(facts));
     }
 
-    /** Fails while this site has yet to succeed the table's retired home, or to catch up after its host's retirement. */
+    @Override
+    public CompletableFuture<Void> noteNewCopy(MoveTask task) {
+        return HomeChange.noteNewCopy(setting, task);
+    }
+
+    @Override
     public CompletableFuture<Void> requireCaughtUp(TableFacts facts) {
         return HomeChange.owesACatchUp(setting, facts).thenAccept(owes -> {
             if (owes) {
