@@ -27,4 +27,6 @@ One listing of a few names after each put, listing and deletion, which calls tha
 
 A bucket that is wrong at a cluster's first use of it looks right, and so does an old copy of the right one. An upgraded cluster labels its buckets within a minute of the level's rise, or at its first put if they show none of its objects. A bucket that goes and returns within one listing, or within a put of under 5 s, is not noticed.
 
-**Tests.** `RightBucketTest`, and `Unmounts` in the seeds.
+**Tests.** `RightBucketTest`, and `Unmounts` in the seeds. With the gate taken out, the tests of an empty mount point failed.
+
+Buckets were also drawn from one ordinary seed in six. The 42nd failed: two halves of a cluster had retired each other, and one pruned a point of the other. That has its own fix, but the 300 seeds were not played again, so buckets still come only from their own ranges of seeds.
