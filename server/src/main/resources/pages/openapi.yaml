@@ -2307,7 +2307,7 @@ components:
         - {const: token-exists, title: "409", description: A valid token has that name.}
         - {const: too-many-tokens, title: "409", description: "There are 4,096 valid ones already."}
         - {const: version-forgotten, title: "410", description: "The key is absent, and nothing can tell any more whether the write that `atLeast` names was deleted and collected, or lost with a site or its disks."}
-        - {const: deletions-collected, title: "410", description: "The table has begun to collect its deletions, so it takes no backfill."}
+        - {const: deletions-collected, title: "410", description: "The table has begun to collect its deletions, or the one that it was restored from may have, so it takes no backfill."}
         - {const: reservation-expired, title: "410", description: Nobody remembers any more whether an earlier try took effect.}
         - {const: condition-failed, title: "412", description: The document is not as `If-Match` or `If-None-Match` says.}
         - {const: document-too-large, title: "413", description: It is over 1 MiB.}

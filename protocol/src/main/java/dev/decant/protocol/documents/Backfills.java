@@ -112,6 +112,6 @@ public final class Backfills {
         return new RequestRefused(
                 RequestRefused.Kind.GONE,
                 "deletions-collected",
-                "this table, or the one that it was restored from, may have collected deletions, so a backfill could bring a deleted document back: backfill a new table");
+                "this table has begun to collect, or the one that it was restored from may have collected deletions, so a backfill could bring a deleted document back: backfill a new table");
     }
 }
