@@ -1,5 +1,7 @@
 package dev.decant.store.replica;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
@@ -141,10 +143,19 @@ public record Parcel(KeySpan span, List<Image> images, RowSum sum, boolean isRea
             }
         }
 
+        /** It is read back too. No later check looks at deadlines, and a document that lacks its entry would never expire. */
         private Image imageOf(List<Disk.Entry> entries) {
             try (FileImages.Builder file = files.get()) {
                 entries.forEach(it -> add(file, it));
-                return file.finish();
+                Set<ByteBuffer> missing = new HashSet<>();
+                entries.forEach(it -> missing.add(ByteBuffer.wrap(it.key())));
+                Image image = file.finish((key, value) ->
+                        missing.remove(ByteBuffer.wrap(Disk.Entry.copyOf(key, value).key())));
+                if (!missing.isEmpty()) {
+                    image.close();
+                    throw ReadBack.refusal();
+                }
+                return image;
             }
         }
 

@@ -54,7 +54,7 @@ final class ReadBack {
         }
     }
 
-    private static Unavailable refusal() {
+    static Unavailable refusal() {
         return new Unavailable("a file of a copy does not have the rows that its builder has read");
     }
 }
