@@ -81,7 +81,7 @@ async function playCase({ name, client, steps }, table, ask, { servers, token, s
   }
 }
 
-function checkRequests({ call, sends = [], neverSends, withoutDigests }, seen, where) {
+function checkRequests({ call, sends = [], neverSends, withoutDigests, reservesAgain }, seen, where) {
   const parameters = (kind, name) =>
     seen
       .filter((it) => it.kind === kind)
@@ -92,7 +92,8 @@ function checkRequests({ call, sends = [], neverSends, withoutDigests }, seen, w
       );
   const reservations = parameters("write", "reservation");
   assert([...reservations, ...parameters("batch", "reservation")].every(Boolean), `${where} wrote with no reservation`);
-  assert(call === "update" || new Set(reservations).size <= 1, `${where} changed its reservation`);
+  const most = reservesAgain ? 2 : 1;
+  assert(call === "update" || new Set(reservations).size <= most, `${where} changed its reservation`);
   assert(withoutDigests || parameters("reserve", "digest").every(Boolean), `${where} reserved with no digest`);
   assert(
     seen.every(({ kind, headers }) => kind !== "write" || headers["decant-site"]),

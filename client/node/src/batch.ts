@@ -1,6 +1,6 @@
 // Batches, in which each op is reserved, repeated and judged as its single call would be.
 
-import { Failure, isRefusedAs, type Problem, type Refused, Tries, Unanswered } from "./errors.js";
+import { Failure, isRefusedAs, needsANewReservation, type Problem, type Refused, Tries, Unanswered } from "./errors.js";
 import type { Json } from "./json.js";
 import { digestOf, type Op, refusesDigests, type Sealed, seal } from "./op.js";
 import { spell } from "./request.js";
@@ -40,15 +40,23 @@ export async function runBatch(transport: Transport, ops: readonly Op[]): Promis
     for (const step of writes.filter(({ name }) => unsettled.has(name))) {
       step.error = new Unanswered("not sent, as an earlier write of its key went unanswered");
     }
-    // All tries of a backfill are one write anyway.
-    const reserving = writes.filter(isWell).filter(({ op }) => op.op !== "backfill");
-    await settle(transport, reserving, ({ op }) => reservationFor(op, digestOf(op)), false);
-    const withoutDigests = writes.filter(({ error }) => refusesDigests(error));
-    await settle(transport, withoutDigests, ({ op }) => reservationFor(op), false);
-    await settle(transport, stage.filter(isWell), ({ op, answer }) => entryFor(op, answer?.reservation), true);
+    let left = stage.filter(isWell);
+    for (let made = 0; made < transport.attempts && left.length > 0; made++) {
+      await reserveAndSend(transport, left);
+      left = left.filter(({ error }) => needsANewReservation(error));
+    }
     for (const { name } of writes.filter(({ error }) => error instanceof Unanswered)) unsettled.add(name);
   }
   return steps.map(resultOf);
+}
+
+async function reserveAndSend(transport: Transport, steps: Step[]) {
+  // All tries of a backfill are one write anyway.
+  const reserving = steps.filter(({ op }) => op.op !== "get" && op.op !== "backfill");
+  await settle(transport, reserving, ({ op }) => reservationFor(op, digestOf(op)), false);
+  const withoutDigests = reserving.filter(({ error }) => refusesDigests(error));
+  await settle(transport, withoutDigests, ({ op }) => reservationFor(op), false);
+  await settle(transport, steps.filter(isWell), ({ op, answer }) => entryFor(op, answer?.reservation), true);
 }
 
 function isWell({ error }: Step): boolean {

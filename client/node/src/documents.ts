@@ -1,6 +1,6 @@
-import { isRefusedAs } from "./errors.js";
+import { isRefusedAs, needsANewReservation } from "./errors.js";
 import type { Json } from "./json.js";
-import { type Condition, digestOf, type PutOptions, refusesDigests, seal, type Write } from "./op.js";
+import { type Condition, digestOf, type PutOptions, refusesDigests, type Sealed, seal, type Write } from "./op.js";
 import { only } from "./options.js";
 import { naming, type Query, spell } from "./request.js";
 import { backOff, type Transport } from "./transport.js";
@@ -121,15 +121,25 @@ export class Documents<T extends object = Json> {
     return new Listing(this.transport, this.table, { ...query, tableId: this.tableId, limit });
   }
 
-  /** All tries carry one reservation. Without it, a try that was given up could undo the caller's next write. */
   private async write(key: string, write: Write, earlier?: string): Promise<string> {
     const sealed = seal({ ...write, table: this.table, key }, earlier);
-    const { ifMatch, ifAbsent, ttlMs, body } = sealed;
+    for (let made = 1; ; made++) {
+      try {
+        return await this.reserveAndWrite(sealed, METHODS[write.op]);
+      } catch (error) {
+        if (made >= this.transport.attempts || !needsANewReservation(error)) throw error;
+      }
+    }
+  }
+
+  /** All tries carry one reservation. Without it, a try that was given up could undo the caller's next write. */
+  private async reserveAndWrite(sealed: Sealed, method: (typeof METHODS)[Write["op"]]): Promise<string> {
+    const { key, ifMatch, ifAbsent, ttlMs, body } = sealed;
     const reservation = await this.reserve(key, digestOf(sealed)).catch((error) =>
       refusesDigests(error) ? this.reserve(key) : Promise.reject(error),
     );
     const { version } = await this.transport.json<{ version: string }>({
-      method: METHODS[write.op],
+      method,
       path: this.path("docs", key),
       query: { tableId: this.tableId, ttl: spell(ttlMs), reservation },
       headers: {

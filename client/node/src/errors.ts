@@ -50,6 +50,11 @@ export function isRefusedAs(error: unknown, code: string): boolean {
   return error instanceof Refused && error.code === code;
 }
 
+/** A patch or a conditional write may come between a plain write's halves. No try of it has then taken effect. */
+export function needsANewReservation(error: unknown): boolean {
+  return isRefusedAs(error, "reservation-overtaken") || isRefusedAs(error, "reservation-expired");
+}
+
 export interface Problem {
   code?: string;
   detail?: string;

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from ._errors import DecantError, Failure, Tries, Unanswered
+from ._errors import DecantError, Failure, Tries, Unanswered, needs_a_new_reservation
 from ._json import Json, encode
 from ._op import Op, digest, refuses_digests
 from ._request import Request, spell
@@ -54,6 +54,14 @@ def _stages(ops: Sequence[Op]) -> list[dict[int, Op]]:
 
 
 def _run_stage(transport: Transport, ops: dict[int, Op]) -> dict[int, Json | DecantError]:
+    answers: dict[int, Json | DecantError] = {}
+    for _ in range(transport.attempts):
+        answers |= _reserve_and_send(transport, ops)
+        ops = {at: op for at, op in ops.items() if needs_a_new_reservation(answers[at])}
+    return answers
+
+
+def _reserve_and_send(transport: Transport, ops: dict[int, Op]) -> dict[int, Json | DecantError]:
     writes = {at: op for at, op in ops.items() if op.kind != "get"}
     # All tries of a backfill are one write anyway.
     reserves = {at: _reserve(op, digest(op)) for at, op in writes.items() if op.kind != "backfill"}

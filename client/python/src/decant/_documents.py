@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from datetime import timedelta
 from typing import Literal
 
-from ._errors import Refused
+from ._errors import Refused, needs_a_new_reservation
 from ._json import Json
 from ._op import Op, digest, refuses_digests
 from ._request import Request, spell
@@ -115,6 +115,15 @@ class Documents:
         return Listing(self._transport, self._table, {"tableId": self._table_id, **query})
 
     def _write(self, op: Op) -> str:
+        for _ in range(self._transport.attempts - 1):
+            try:
+                return self._reserve_and_write(op)
+            except Refused as refusal:
+                if not needs_a_new_reservation(refusal):
+                    raise
+        return self._reserve_and_write(op)
+
+    def _reserve_and_write(self, op: Op) -> str:
         """All tries carry one reservation. Without it, a try that was given up could undo the caller's next write."""
         headers = {"If-None-Match": "*"} if op.if_absent else {}
         if op.if_match is not None:

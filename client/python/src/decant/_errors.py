@@ -27,6 +27,11 @@ class Refused(DecantError):
         self.home = home
 
 
+def needs_a_new_reservation(error: object) -> bool:
+    """A patch or a conditional write may come between a plain write's halves. No try of it has then taken effect."""
+    return isinstance(error, Refused) and error.code in {"reservation-overtaken", "reservation-expired"}
+
+
 class Unanswered(DecantError):
     """No server gave a final answer.
 

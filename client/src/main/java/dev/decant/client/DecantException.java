@@ -38,6 +38,11 @@ public abstract sealed class DecantException extends RuntimeException {
                     || "document-too-large".equals(code);
         }
 
+        /** Whether the same write may succeed with a new reservation. */
+        static boolean isOfReservation(@Nullable String code) {
+            return "reservation-overtaken".equals(code) || "reservation-expired".equals(code);
+        }
+
         public int status() {
             return status;
         }

@@ -82,6 +82,10 @@ final class Transport {
         return attempts > 1;
     }
 
+    int attempts() {
+        return attempts;
+    }
+
     /** The attempts of one call, which follow one another and never overlap. */
     private final class Delivery {
         private final Request request;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.decant.client.DecantException.Refused;
 import dev.decant.client.DecantException.Unanswered;
 import dev.decant.client.Request.Effect;
 import dev.decant.client.Reservations.Reserved;
@@ -16,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Makes all tries of a put, patch or delete one write. It first reserves a version, which changes nothing, and then sends that
@@ -34,8 +37,20 @@ record Writes(Transport transport) {
         Call<Written> reserved = new Reservations(transport)
                 .forOne(reserve, digest)
                 .flatMap(it -> transport.call(write.query("reservation", it).with(Effect.RESERVED), Written.class));
-        return orElseOnce(reserved, transport.call(write.with(Effect.UNREPEATABLE), Written.class))
+        return orElseOnce(
+                        reservingAgain(reserved, transport.attempts()),
+                        transport.call(write.with(Effect.UNREPEATABLE), Written.class))
                 .map(Written::version);
+    }
+
+    /** A patch or a conditional write may come between a plain write's halves. A refusal says that no try has taken effect. */
+    private static <T> Call<T> reservingAgain(Call<T> halves, int attempts) {
+        return () -> Chain.recover(halves.async(), failure -> {
+            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+            return attempts > 1 && cause instanceof Refused refusal && Refused.isOfReservation(refusal.code())
+                    ? reservingAgain(halves, attempts - 1).async()
+                    : CompletableFuture.failedFuture(cause);
+        });
     }
 
     Call<List<Op.Result>> batch(List<Op> ops) {
@@ -76,12 +91,7 @@ record Writes(Transport transport) {
             CompletableFuture<Void> done = run(stages.get(0), ops, results, unsettled);
             for (List<Integer> stage : stages.subList(1, stages.size())) {
                 done = Chain.then(
-                        done,
-                        earlier -> Chain.recover(run(stage, ops, results, unsettled), failure -> {
-                            Throwable cause = requireNonNullElse(failure.getCause(), failure);
-                            throw new Unanswered(
-                                    "a part of the batch was done, and then: " + cause.getMessage(), true, cause);
-                        }));
+                        done, earlier -> Chain.recover(run(stage, ops, results, unsettled), Writes::failAfterAPart));
             }
             return Chain.then(done, all -> completedFuture(List.of(results)));
         };
@@ -165,10 +175,43 @@ record Writes(Transport transport) {
         if (ops.stream().noneMatch(Op::lacksReservation)) {
             return send(ops, Effect.RESERVED);
         }
-        Call<List<Op.Result>> reserved = new Reservations(transport)
-                .forEach(ops.stream().filter(Op::lacksReservation).toList())
-                .flatMap(it -> sendReserved(ops, it.iterator()));
+        Call<List<Op.Result>> reserved = reserveAndSend(ops, transport.attempts());
         return isRetry(ops) ? reserved : orElseOnce(reserved, send(ops, Effect.UNREPEATABLE));
+    }
+
+    private Call<List<Op.Result>> reserveAndSend(List<Op> ops, int attempts) {
+        return new Reservations(transport)
+                .forEach(ops.stream().filter(Op::lacksReservation).toList())
+                .flatMap(it -> sendReserved(ops, it.iterator()))
+                .flatMap(results ->
+                        () -> attempts > 1 ? reserveAgain(ops, results, attempts - 1) : completedFuture(results));
+    }
+
+    /** Only the last op of its key, as any other would now come after those that follow it. */
+    private CompletableFuture<List<Op.Result>> reserveAgain(List<Op> ops, List<Op.Result> results, int attempts) {
+        Map<List<String>, Integer> last = new HashMap<>();
+        IntStream.range(0, ops.size()).forEach(i -> last.put(nameOf(ops.get(i)), i));
+        List<Integer> again = last.values().stream()
+                .filter(i -> ops.get(i).lacksReservation()
+                        && ops.get(i).isPlainWrite()
+                        && Refused.isOfReservation(results.get(i).code()))
+                .sorted()
+                .toList();
+        if (again.isEmpty()) {
+            return completedFuture(results);
+        }
+        CompletableFuture<List<Op.Result>> sent = Chain.recover(
+                reserveAndSend(again.stream().map(ops::get).toList(), attempts).async(), Writes::failAfterAPart);
+        return Chain.then(sent, answers -> {
+            List<Op.Result> all = new ArrayList<>(results);
+            IntStream.range(0, again.size()).forEach(i -> all.set(again.get(i), answers.get(i)));
+            return completedFuture(all);
+        });
+    }
+
+    private static <T> CompletableFuture<T> failAfterAPart(Throwable failure) {
+        Throwable cause = requireNonNullElse(failure.getCause(), failure);
+        throw new Unanswered("a part of the batch was done, and then: " + cause.getMessage(), true, cause);
     }
 
     /** Beside a write that has a reservation, every other needs one. */
