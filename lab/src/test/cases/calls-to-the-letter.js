@@ -115,11 +115,13 @@ const PARTS = {
     const base = {plain: (await t.put('plain', {})).version, both: (await t.put('both', {})).version};
     await repair(t);
     const kept = await inACut(async () => {
-      const plain = await t.put('plain', {by: 'plain'}, {}, west), made = await t.put('made', {by: 'plain'}, {}, west);
-      await gets(200, 'a condition in a cut', t.put('plain', {}, {ifMatch: base.plain}));
-      await gets(200, 'a creation in a cut', t.put('made', {}, {ifNoneMatch: '*'}));
+      for (const key of ['plain', 'made']) await gets(200, 'a put in a cut', t.put(key, {by: 'plain'}, {}, west));
+      const plain = await gets(200, 'a condition in a cut', t.put('plain', {}, {ifMatch: base.plain}));
+      const made = await gets(200, 'a creation in a cut', t.put('made', {}, {ifNoneMatch: '*'}));
+      await gets(200, 'a creation in a cut', t.put('replaced', {}, {ifNoneMatch: '*'}));
+      const replaced = await gets(200, 'a put in a cut', t.put('replaced', {by: 'plain'}, {}, west));
       const both = await Promise.all([east, west].map(site => gets(200, 'a condition in a cut', t.put('both', {site}, {ifMatch: base.both}, site))));
-      return {plain: plain.version, made: made.version, both: both.map(it => it.version).sort().pop()};
+      return {plain: plain.version, made: made.version, replaced: replaced.version, both: both.map(it => it.version).sort().pop()};
     });
     await repair(t);
     for (const site of [east, west]) for (const key in kept) equal(`the right write of "${key}" stays`, (await t.get(key, {}, site)).version, kept[key]);
@@ -160,7 +162,7 @@ const PARTS = {
     }
     await t.put('churn', {});
     await gets(200, 'a patch once a put has cleared those names', t.patch('churn', {a: noise(900000)}));
-    const wanted = {plain: {by: 'put'}, conditional: {by: 'put'}, deleted: undefined, both: {base: 1, east: 1, west: 1, same: 'later'}};
+    const wanted = {plain: {by: 'put', west: 1, same: 'later'}, conditional: {by: 'put', west: 1, same: 'later'}, deleted: undefined, both: {base: 1, east: 1, west: 1, same: 'later'}};
     for (const key of [...Object.keys(wanted), 'large']) await t.put(key, {base: 1});
     await repair(t);
     await inACut(async () => {

@@ -32,7 +32,7 @@ async function play({seconds, faults, moves = true, collects = 0.5, tables = 3, 
   for (const site of sites.keys()) await until(60, 'no feed', async () => (await send(site, 'PUT', `/v1/feeds/${prefix}`, {tablePrefix: prefix})).status === 200);
 
   let isLoading = true, isFeeding = true, hasCollected = false, ids = 0;
-  const known = sites.map(() => new Map()), late = [];
+  const known = sites.map(() => new Map()), late = [], withRounds = new Set();
   const place = (site, writes) => { for (const heat = pick([0, 0, 1, 2]); ;) { const name = pick(pools[heat]); if (!writes || name[1] === 'x' || +name[1] === site) return {table: pick(names), name}; } };
   const keyOf = at => `${at.table} ${at.name}`, pathOf = (at, kind = 'docs') => `/v1/tables/${at.table}/${kind}/${enc(at.name)}`;
   const short = text => text?.replace(/"pad":"(x*)"/, (_, pad) => `"pad":${pad.length}`);
@@ -41,7 +41,7 @@ async function play({seconds, faults, moves = true, collects = 0.5, tables = 3, 
     if (version && text) known[site].set(keyOf(at), version);
   };
   function newWrite(site, at) {
-    const id = ++ids, kind = pick(['put', 'put', 'put', 'patch', 'patch', 'patch', 'delete', 'delete']), w = {id, key: keyOf(at), site, kind, t0: clock(), tries: []};
+    const id = ++ids, kind = pick(['put', 'put', 'put', 'patch', 'patch', 'patch', 'delete', 'delete']), w = {id, key: keyOf(at), site, kind, t0: clock(), tries: [], isEarly: !withRounds.has(`${site} ${at.table}`)};
     // Some keys never see a plain write, and so keep the least root.
     if (chance(kind === 'patch' ? 0.3 : 0.65) || kind !== 'patch' && /[15]$/.test(at.name)) kind === 'put' && chance(0.5) ? w.absent = true : w.match = chance(0.7) && known[site].get(w.key) || '*';
     if (kind === 'put' && chance(0.2)) w.ttl = pick([1, 2, 10]);
@@ -55,7 +55,9 @@ async function play({seconds, faults, moves = true, collects = 0.5, tables = 3, 
     w.tries.push({t0, t1, server, status, version, code});
     count(`${w.match || w.absent ? 'conditional ' : ''}${w.kind} ${status}`);
     if (version && w.kind !== 'delete') known[w.site].set(w.key, version);
-    if (status === 410 ? !hasCollected : !isOpen(status) && ![200, 412, 429].includes(status) && code !== 'document-not-found') note(status === 410 ? 'D21' : 'T1', w.key, `${w.kind} ${w.id} got ${status} ${code}`);
+    if (version && !isPlain(w)) withRounds.add(`${w.site} ${w.key.split(' ')[0]}`);
+    // Nothing has recorded the tries of a plain write from before its table's first round.
+    if (status === 410 ? !hasCollected && !(isPlain(w) && w.isEarly && w.micros) : !isOpen(status) && ![200, 412, 429].includes(status) && code !== 'document-not-found') note(status === 410 ? 'D21' : 'T1', w.key, `${w.kind} ${w.id} got ${status} ${code}`);
   };
   const patience = () => chance(0.06) ? between(1, 25) : chance(0.5) ? 1500 : 15000;
   /** Sends until it is answered, and now and then twice at once, or again much later. */
@@ -104,8 +106,9 @@ async function play({seconds, faults, moves = true, collects = 0.5, tables = 3, 
         const result = results?.[i] ?? {status: reply.status}, before = latest.get(keyOf(at));
         if (w) tried(w, reply, result.status, result);
         else if (result.status === 200 || result.code === 'document-not-found') saw(site, at, 'batch', reply, result.version, JSON.stringify(result.doc));
-        if (result.code === 'reservation-overtaken' && !(isReserved && items.some((it, j) => it.w?.key === keyOf(at) && (w ? isPlain(w) && j < i && !isPlain(it.w) : j > i && isPlain(it.w))))) note('T1', keyOf(at), `op ${i} of a batch of ${t0} had nothing to keep in order`);
+        if (!w && result.code === 'reservation-overtaken' && !(isReserved && items.some((it, j) => it.w?.key === keyOf(at) && j > i))) note('T1', keyOf(at), `op ${i} of a batch of ${t0} had nothing to keep in order`);
         if (result.version < before?.version) note('D11', keyOf(at), `in try ${nth} of a batch of ${t0}, op ${i} (${ops[i].op} ${w?.id}) got ${result.version}, after ${before.w.kind} ${before.w.id} (${before.w.tries.map(t => t.status)}) got ${before.version}`);
+        if (!w && result.version && items.slice(i + 1).some((it, j) => it.w?.key === keyOf(at) && results[i + 1 + j].version === result.version)) note('D11', keyOf(at), `in try ${nth} of a batch of ${t0}, get ${i} showed a later op`);
         if (w && result.version) latest.set(keyOf(at), {w, version: result.version});
       });
       const failed = i => isOpen(results[i].status) || results[i].status === 429;

@@ -105,7 +105,8 @@ async function settle(site, unreserved) {
   if (hasty) compare(hasty);
   if (rival) rival.then(compare);
   if (chance(0.1)) sleep(pick([0.1, 1, 10, 30])).then(() => send(site, op)).then(compare);
-  return {...answer, t0};
+  // A flag in the reservation's first byte says that the table's writes took rounds by then.
+  return {...answer, t0, isForRounds: (Buffer.from(op.reservation ?? '', 'base64url')[0] & 8) > 0};
 }
 
 /** All pages of a scan or of a prefix's list, each from any server of the site. */

@@ -23,6 +23,8 @@ function anyWrite(run, table, key, {version}, stale) {
   return {...op, ...op.op === 'put' && chance(version ? 0.1 : 0.7) ? {ifNoneMatch: '*'} : {ifMatch: pick([version, version, version, stale, '*']) ?? '*'}};
 }
 
+const isPlain = op => ['put', 'delete'].includes(op.op) && !op.ifMatch && !op.ifNoneMatch;
+
 /** The state after an op that got that answer, or nothing if it cannot get that answer in this state. */
 function after(state, {op, answer}) {
   if (op.op === 'get') return [200, 404].includes(answer.status) && same(stateOf(answer), state) && state;
@@ -43,7 +45,10 @@ const bursts = run => inEverySite(run, 3, async (site, client) => {
     const it = pick(keys), {table, key, state} = it;
     const call = async op => ({op, answer: await (op.op === 'get' ? read(site, table, key) : settle(site, op))});
     const calls = await Promise.all(range(pick([1, 1, 2, 4, 6])).map(i => sleep(between(0, 0.05)).then(() => call(i && chance(0.3) ? {op: 'get'} : anyWrite(run, table, key, state, it.stale)))));
-    if (run.has('collect') && calls.some(({answer}) => answer.status === 410)) {
+    // Only a patch or a conditional write overtakes a plain one. That then changes nothing, or gets 410 if the table's first came after its reservation.
+    const mayBeOvertaken = ({op}) => isPlain(op) && calls.some(other => other.op.op !== 'get' && !isPlain(other.op) && other.answer.status === 200);
+    const overtaken = calls.filter(each => each.answer.json.code === 'reservation-overtaken' && mayBeOvertaken(each));
+    if (calls.some(each => each.answer.status === 410 && (run.has('collect') || mayBeOvertaken(each) && !each.answer.isForRounds))) {
       // An earlier try of that write may have landed, so the key's state is no longer known.
       count('keys given up after a 410');
       run.forget(table, key);
@@ -51,7 +56,7 @@ const bursts = run => inEverySite(run, 3, async (site, client) => {
       continue;
     }
     const last = await call({op: 'get'}), writes = calls.filter(({op, answer}) => op.op !== 'get' && answer.status === 200);
-    check('the calls on a key are linearizable', hasAnOrder(state, [...calls, last]), state, calls, last);
+    check('the calls on a key are linearizable', hasAnOrder(state, [...calls.filter(each => !overtaken.includes(each)), last]), state, calls, last);
     for (const {op, answer} of writes) check('a write gets a greater version', answer.version > it.greatest, it.greatest, op, answer);
     Object.assign(it, {state: stateOf(last.answer), stale: state.version, greatest: [it.greatest, ...writes.map(({answer}) => answer.version)].sort().pop()});
     it.existed ||= Boolean(it.state.doc);

@@ -136,12 +136,13 @@ paths:
       description: |
         It changes nothing. The write begins with this call, so ask anew for each write.
 
-        Without a `digest`, only a second conditional write or patch with the reservation gets `409 reservation-reused`. If either of two writes is plain, both take effect, each with a version of its own.
+        A second write with the reservation gets `409 reservation-reused`. Without a `digest`, and unless the table's writes take rounds in this site, only a plain write that finds the first one's row does.
         The digest of a plain put is what `printf 'put - - -\n{"stars": 5}' | sha256sum` prints.
 
         After `409 not-home`, all tries with that reservation get the same answer, even if the refusing site has since become the home.
 
-        A write that got `503 write-pending` comes before its key's next condition or patch in that site, which builds on it. It can replace that one only if the site loses two disks of its catalog before it has landed.
+        A write that got `503 write-pending` comes before its key's next condition or patch in that site, which builds on it.
+        A plain write that a condition or patch has overtaken since gets `412 reservation-overtaken`, and needs a new reservation.
         After such a loss, a key's conditional writes and patches get `503` until each of its replicas, in every remaining site, has answered once or been replaced.
       x-role: writer
       parameters:
@@ -202,7 +203,7 @@ paths:
       x-role: reader
       parameters:
         - {name: oversize, in: query, description: "The body may have 32 MiB, to restore a row that several sites have patched. It takes an operator.", schema: {type: boolean, default: false}}
-        - {name: reserved, in: query, description: "Every put, patch and delete has a `reservation`. If somebody has written a key since its reservations, a plain write of it can no longer follow a patch or a conditional write in the batch, and gets `412 reservation-overtaken`. So does a get that comes before it. After a patch or a conditional write that got a 5xx or `410`, the batch's later writes of that key get the same.", schema: {type: boolean, default: false}}
+        - {name: reserved, in: query, description: "Every put, patch and delete has a `reservation`. If somebody has written a key since its reservations, a plain write of it can no longer follow a patch or a conditional write in the batch, and gets `412 reservation-overtaken`. So does a get that finds a later write of the batch, or what has followed that. After a write that takes a round and got a 5xx or `410`, the batch's later writes of that key get the same.", schema: {type: boolean, default: false}}
       requestBody:
         required: true
         content:
@@ -1847,7 +1848,7 @@ components:
     Document: {type: object, additionalProperties: true}
     Version: {type: string, description: "Versions of one key compare as plain strings, and the greater wins."}
     WriteDigest: {type: string, pattern: "^[0-9a-f]{64}$", description: "Binds a reservation to one write, so that any other gets `409 reservation-reused`. It is the SHA-256 of the line `OP IF-MATCH IF-NONE-MATCH TTL`, a line feed, and the document's bytes. OP is `put`, `patch` or `delete`, a version is bare, TTL is in milliseconds, and `-` stands for what is absent."}
-    Reservation: {type: string, description: "A version that a server has chosen and signed, for one key of one table in one site. For a conditional write or a patch it is good for at least ten minutes, and for a plain write for ever, unless a move collects the deletions of its time."}
+    Reservation: {type: string, description: "A version that a server has chosen and signed, for one key of one table in one site. For a conditional write or a patch it is good for at least ten minutes, and for a plain write until a patch or a conditional write overtakes it, or a move collects the deletions of its time."}
     TableId: {type: string, description: Tells a table from others that have had its name. No move changes it.}
     Feed: {type: object, required: [name, id, tablePrefix], properties: {name: {type: string}, id: {type: string}, tablePrefix: {type: string}}}
     Cursor: {type: [string, "null"], description: Only null ends a listing.}
@@ -2268,8 +2269,8 @@ components:
         - {const: home-exists, title: "409", description: The table has been given another home.}
         - {const: version-taken, title: "409", description: A restore gave the key's present version with another text.}
         - {const: version-collected, title: "409", description: "A restore gave an absent key a version from a time whose deletions the table has collected."}
-        - {const: reservation-overtaken, title: "412", description: "The key was written after a reservation of the batch, so this op would be out of order."}
-        - {const: reservation-reused, title: "409", description: "The reservation has the digest of another write, or another conditional write or patch has had it."}
+        - {const: reservation-overtaken, title: "412", description: "The key was written after the reservation, so this write, or this op of a batch, would be out of order. No try of it has taken effect."}
+        - {const: reservation-reused, title: "409", description: "The reservation has the digest of another write, or another write has had it."}
         - {const: no-greater-version, title: "409", description: The table's `versionFloor` has left no room for a write.}
         - {const: table-not-ready, title: "409", description: It is still being created.}
         - {const: table-deleted, title: "409", description: "The table that this idempotency key created, found or moved has been deleted."}

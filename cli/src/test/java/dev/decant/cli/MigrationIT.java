@@ -230,7 +230,7 @@ class MigrationIT {
         assertThat(Run.on(cluster, "doc import filled %s --key id --if-absent", file)
                         .exits(FAILED)
                         .err())
-                .contains("begun to collect");
+                .contains("may have collected deletions");
     }
 
     private static void create(LocalCluster cluster, String table) {

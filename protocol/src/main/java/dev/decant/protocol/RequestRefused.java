@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** A request was refused, and nothing changed. The code is stable; the message says what to change. */
 public final class RequestRefused extends RuntimeException {
     private static final long serialVersionUID = 1;
+    private static final String OVERTAKEN = "reservation-overtaken";
 
     public enum Kind implements Coded {
         INVALID(1),
@@ -59,6 +60,17 @@ public final class RequestRefused extends RuntimeException {
     public static RequestRefused reservationReused() {
         return new RequestRefused(
                 Kind.CONFLICT, "reservation-reused", "another request has had this reservation: take a new one");
+    }
+
+    public static RequestRefused reservationOvertaken() {
+        return new RequestRefused(
+                Kind.CONDITION_FAILED,
+                OVERTAKEN,
+                "a patch or conditional write of this key has come since the reservation, so no try with it takes effect: take a new one");
+    }
+
+    public static boolean isOvertaken(Throwable failure) {
+        return failure instanceof RequestRefused refusal && refusal.code.equals(OVERTAKEN);
     }
 
     public static RequestRefused noDocument() {

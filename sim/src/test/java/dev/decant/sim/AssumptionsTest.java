@@ -35,6 +35,9 @@ class AssumptionsTest {
             unwire
             """;
 
+    /** The patch stays whatever returns. But a failed put that returns lands beneath it, and both have then won from one version. */
+    private static final String RIVALS_FIELDS = ",\"last\":";
+
     private static final String LOSER_RETRIES_ON_OLD_DISKS = """
             node east-catalog* power-off
             put-back
@@ -86,23 +89,35 @@ class AssumptionsTest {
     }
 
     /** Its server has reached neither the table nor the ballots, so no other can know of the write. It is not told write-pending. */
-    @Test
-    void aPlainWriteThatIsStillUnderWayReplacesALaterPatch() {
+    private static String tellOfAWriteFromBeforeTheFirstPatch(String verb) {
         String told = tell(BEFORE + """
                 doc put k
                 trap east-s1 write hot/1 ghost
                 wire east-s1 east-catalog* vote refused
-                doc put k at east-s1
+                doc %s k at east-s1
                 seen write-pending
+                wait 1s
                 doc patch k at east-s2
                 surface hot
                 doc get k
                 end
-                """);
-
+                """.formatted(verb));
         assertThat(told)
-                .contains("failed: outcome unknown", "seen write-pending\n  no", "doc get k\n  {\"id\":1}")
+                .contains("failed: outcome unknown", "seen write-pending\n  no", "doc patch k at east-s2\n  ok")
                 .doesNotContain(Story.BROKEN);
+        return told;
+    }
+
+    @Test
+    void aPutThatIsStillUnderWayAtItsTablesFirstPatchLandsBeneathThat() {
+        assertThat(tellOfAWriteFromBeforeTheFirstPatch("put")).contains("doc get k\n  {\"id\":1,\"last\":2,");
+    }
+
+    @Test
+    void aDeletionThatIsStillUnderWayAtItsTablesFirstPatchDoesNotHideThat() {
+        assumeTrue(
+                tellOfAWriteFromBeforeTheFirstPatch("delete").contains("\"last\":2,"),
+                "expected to fail: no round has ordered it, and a marker hides the patches above it");
     }
 
     @Test
@@ -174,8 +189,9 @@ class AssumptionsTest {
                 """);
 
         assertThat(told).contains("doc patch k if first at east-s2\n  ok");
+        assertThat(told).contains(RIVALS_FIELDS);
         assumeFalse(
-                told.endsWith("doc get k at east-s2\n  {\"id\":1}\n"),
+                told.contains("{\"id\":1" + RIVALS_FIELDS),
                 "expected to fail: two old disks pass for a loss of power, so no round waits for the silent replica");
         assertThat(told).contains("doc get k at east-s2\n  {\"id\":0,\"last\":");
     }
@@ -199,7 +215,8 @@ class AssumptionsTest {
                 """);
 
         assertThat(told).contains("doc patch k if first at east-s2\n  ok");
-        assumeFalse(told.endsWith("doc get k at east-s2\n  {\"id\":1}\n"), "expected to fail: " + cause);
+        assertThat(told).contains(RIVALS_FIELDS);
+        assumeFalse(told.contains("{\"id\":1" + RIVALS_FIELDS), "expected to fail: " + cause);
         assertThat(told).contains("doc get k at east-s2\n  {\"id\":0,\"last\":");
     }
 

@@ -25,8 +25,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -56,6 +58,7 @@ public final class RoundClients implements AutoCloseable {
     private final String home;
     private final Map<String, RoundHistory> histories = new ConcurrentSkipListMap<>();
     private final List<CompletableFuture<Void>> clients = new ArrayList<>();
+    private final Set<Integer> sitesWithRounds = ConcurrentHashMap.newKeySet();
     private final AtomicLong writes = new AtomicLong();
     private final AtomicLong unanswered = new AtomicLong();
     private volatile boolean isOver;
@@ -119,6 +122,7 @@ public final class RoundClients implements AutoCloseable {
     /** Most take a reservation, and try until they are answered. Some then try once more. */
     public KeyRequest write(int site, String key, Wish wish, RandomGenerator random) {
         writes.incrementAndGet();
+        boolean isEarly = !sitesWithRounds.contains(site);
         KeyRequest request = begin(site, key, wish);
         Optional<String> reservation = random.nextInt(4) == 0
                 ? Optional.empty()
@@ -144,7 +148,13 @@ public final class RoundClients implements AutoCloseable {
         for (int left = reservation.isPresent() ? MOST_TRIES : 1;
                 left > 0 && (request.told().status() == Status.UNKNOWN || random.nextInt(5) == 0);
                 left--) {
-            send(site, random, "docs/" + key + query, call).ifPresent(answer -> hear(site, request, answer));
+            send(site, random, "docs/" + key + query, call)
+                    // Nothing has recorded the tries of a plain write that was reserved before its site's first round.
+                    .filter(answer -> !(answer.statusCode() == 410 && isEarly && request.isPlain()))
+                    .ifPresent(answer -> hear(site, request, answer));
+        }
+        if (!request.isPlain() && request.told().status() == Status.OK) {
+            sitesWithRounds.add(site);
         }
         return request;
     }
@@ -168,6 +178,7 @@ public final class RoundClients implements AutoCloseable {
                                 .orElseGet(() -> new Told(Status.OK, field(answer, "version"), ""));
                     case "condition-failed" -> Told.of(Status.CONDITION_FAILED);
                     case "document-not-found" -> Told.of(Status.NOT_FOUND);
+                    case "reservation-overtaken" -> Told.of(Status.OVERTAKEN);
                     case "not-home" -> Told.of(Status.NOT_HOME);
                     default -> throw new Violation("rounds", "%s got %s", request, answer.body());
                 };

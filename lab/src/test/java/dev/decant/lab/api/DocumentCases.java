@@ -264,6 +264,29 @@ abstract class DocumentCases {
     }
 
     @Test
+    void aGetOfARepeatedBatchNeverShowsTheWriteThatFollowsIt() {
+        String table = sites.create("repeated-swaps", 1);
+        for (String write : List.of("put", "delete", "patch")) {
+            api.put(doc(table, write), "{'n':1}").expect(200);
+            String reservation = api.batch(List.of(op("reserve", table, write, "null")))
+                    .findValuesAsText("reservation")
+                    .get(0);
+            String text = (write.equals("delete") ? "null" : "{'n':2}") + ",'reservation':'" + reservation + "'";
+            String body = "{'ops':[" + op("get", table, write, "null") + "," + op(write, table, write, text) + "]}";
+
+            JsonNode first =
+                    api.post("/v1/batch?reserved=true", body).expect(200).get("results");
+            JsonNode again =
+                    api.post("/v1/batch?reserved=true", body).expect(200).get("results");
+
+            assertThat(first.at("/0/doc/n").asInt()).isEqualTo(1);
+            assertThat(again.at("/0/code").asText()).isEqualTo("reservation-overtaken");
+            assertThat(again.get(1)).isEqualTo(first.get(1));
+            assertThat(again.at("/1/status").asInt()).isEqualTo(200);
+        }
+    }
+
+    @Test
     void aBatchsReservationsForOneKeyRiseInOrder() {
         String table = sites.create("reserved-ops", 1);
         // Far ahead of every clock, so that only the order of the ops can tell their versions apart.

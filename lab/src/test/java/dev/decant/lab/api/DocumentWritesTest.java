@@ -73,6 +73,8 @@ class DocumentWritesTest {
     private static final long FLOOR = Version.GREATEST_MICROS / 8;
     private static final Key KEY = Key.of("k");
     private static final byte[] DOCUMENT = {'{', '}'};
+    private static final WriteRequest PATCH =
+            new WriteRequest(Change.Kind.PATCH, Condition.ALWAYS, "{\"a\":1}".getBytes(UTF_8), Optional.empty());
 
     private final World world = World.small(1, List.of("east"));
     private final Deployment deployment =
@@ -154,7 +156,8 @@ class DocumentWritesTest {
 
     private int formatAfterAWhile() {
         world.runFor(Duration.ofSeconds(30));
-        return Base64.getUrlDecoder().decode(world.await(reserve(one)))[0];
+        // The other bits are flags.
+        return Base64.getUrlDecoder().decode(world.await(reserve(one)))[0] & 3;
     }
 
     @Test
@@ -211,17 +214,106 @@ class DocumentWritesTest {
         }
     }
 
-    /** To refuse the second, every plain write would need a ballot. */
-    @Test
-    void twoPlainWritesWithOneReservationAndNoDigestAreTwoWrites() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSecondPlainWriteWithOneReservationAndNoDigestIsRefused(boolean takesRounds) {
+        if (takesRounds) {
+            patchAnotherKey();
+        }
         String reservation = world.await(reserve(two));
         Version put = put(two, reservation);
 
-        Version deletion = world.await(two.write(TABLE, KEY, null, reservation, () -> true));
+        assertThat(world.await(codeOf(one.write(TABLE, KEY, null, reservation, () -> true))))
+                .isEqualTo("reservation-reused");
 
-        assertThat(deletion).isNotEqualTo(put);
-        assertThat(world.await(two.documents().row(TABLE, KEY)).orElseThrow().version())
-                .isEqualTo(Collections.max(List.of(put, deletion)));
+        assertThat(versionOf(KEY)).isEqualTo(put).isEqualTo(put(one, reservation));
+    }
+
+    private void patchAnotherKey() {
+        Key other = Key.of("other");
+        world.await(two.write(TABLE, other, DOCUMENT, null, () -> true));
+        for (DocumentWrites server : List.of(one, two)) {
+            world.await(server.write(TABLE, other, PATCH, null, () -> true, new WriteOrder()));
+        }
+    }
+
+    private static CompletableFuture<String> codeOf(CompletableFuture<?> write) {
+        return write.handle(
+                (done, failure) -> failure == null ? "ok" : Problem.of(failure).code());
+    }
+
+    @Test
+    void aPlainWriteWithoutAReservationGoesAboveAPatchThatHasOvertakenIt() {
+        patchAnotherKey();
+        world.await(two.write(TABLE, KEY, DOCUMENT, null, () -> true));
+        CompletableFuture<Void> heard = new CompletableFuture<>();
+        Caller slow = new Caller() {
+            @Override
+            public boolean isConnected() {
+                return true;
+            }
+
+            @Override
+            public CompletableFuture<Void> hearOut() {
+                return heard;
+            }
+        };
+        CompletableFuture<String> put =
+                one.write(TABLE, KEY, WriteRequest.plain(DOCUMENT), null, slow, new WriteOrder());
+        world.runFor(Duration.ofSeconds(1));
+        String patched = write(two, PATCH, world.await(reserve(two)));
+
+        heard.complete(null);
+
+        assertThat(world.await(put)).isGreaterThan(patched);
+        assertThat(world.await(two.documents().get(TABLE, KEY)).orElseThrow().text())
+                .isEqualTo(DOCUMENT);
+    }
+
+    @Test
+    void aTableThatIsNeverPatchedTakesNoBallot() {
+        int[] votes = {0};
+        world.nodes().network().intercept(request -> {
+            votes[0] += request.call().kind().name().equals("vote") ? 1 : 0;
+            return false;
+        });
+
+        put(one, world.await(reserve(two)));
+        world.await(two.write(TABLE, KEY, null, null, () -> true));
+        world.await(two.documents().backfills().backfill(TABLE, Key.of("filled"), DOCUMENT, () -> true));
+
+        assertThat(votes[0]).isZero();
+    }
+
+    /** Each promise takes over half a second here, so the places soon are the fewest. */
+    @Test
+    void aFloodOfRoundsOnSlowBallotGroupsWaitsInItsServerAndIsRefusedThere() {
+        patchAnotherKey();
+        world.await(fast.ask(role -> role.tables().create("quiet", "hot", 1, Optional.empty(), "test")));
+        world.runFor(Duration.ofSeconds(10));
+        TableRef quiet = TableRef.named("quiet");
+        world.await(two.write(quiet, KEY, DOCUMENT, null, () -> true));
+        world.await(two.write(quiet, KEY, PATCH, null, () -> true, new WriteOrder()));
+        world.nodes().network().intercept(request -> {
+            boolean isVote = request.call().kind().name().equals("vote");
+            if (isVote) {
+                world.timeline().after(Duration.ofMillis(600).toNanos(), request::serve);
+            }
+            return isVote;
+        });
+
+        CompletableFuture<List<String>> flood = Async.map(
+                IntStream.range(0, 1000).boxed().toList(),
+                i -> codeOf(two.write(TABLE, Key.of("k" + i), DOCUMENT, null, () -> true)));
+        world.runFor(Duration.ofSeconds(1));
+        String beside = world.await(codeOf(two.write(quiet, KEY, PATCH, null, () -> true, new WriteOrder())));
+        List<String> codes = world.await(flood);
+
+        assertThat(beside).isEqualTo("ok");
+        assertThat(codes).containsOnly("ok", "overloaded");
+        assertThat(Collections.frequency(codes, "ok")).isLessThan(250);
+        assertThat(world.await(two.documents().get(TABLE, Key.of("k" + codes.lastIndexOf("overloaded")))))
+                .isEmpty();
     }
 
     private String reserveFor(WriteRequest write) {
@@ -279,6 +371,7 @@ class DocumentWritesTest {
 
     /** Its large patches are applied when the test runs them. */
     private Rounds roundsOf(Limits limits, List<Runnable> aside) {
+        patchAnotherKey();
         Ports ports = portsOf(fast);
         return new Rounds(
                 ports,

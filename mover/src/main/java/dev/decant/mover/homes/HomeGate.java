@@ -29,11 +29,17 @@ public final class HomeGate implements TableViews {
     private final Settings settings;
     private final GuestHome guest;
     private final ClusterLevel level;
+    private final RoundRequests requests;
     private final SharedRounds<String, String, Void> looks;
 
     /** @param look reads a table's facts, and has the server forget its view if they give another */
     public HomeGate(
-            TableViews views, Settings settings, StoreClient store, Function<String, CompletableFuture<Void>> look) {
+            TableViews views,
+            Settings settings,
+            StoreClient store,
+            Function<String, CompletableFuture<Void>> look,
+            RoundRequests requests) {
+        this.requests = requests;
         this.views = views;
         this.settings = settings;
         this.guest = new GuestHome(store.directory(), settings.site());
@@ -75,6 +81,16 @@ public final class HomeGate implements TableViews {
         return level.hasReached(FormatLevel.V7) && Safeguard.GUEST_HOME_CATCHES_UP.holds()
                 ? lostHostsOf(view).thenApply(lost -> view.home().hasOutlived(settings.site(), lost))
                 : CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public CompletableFuture<Held> holdToOverwrite(TableRef table) {
+        return views.hold(table);
+    }
+
+    @Override
+    public CompletableFuture<Void> openRounds(TableRef table) {
+        return requests.open(table);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.decant.mover.schedule;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.catalog.MoverNotifications;
 import dev.decant.mover.config.Limits;
+import dev.decant.mover.homes.RoundOpener;
 import dev.decant.mover.membership.MoverMembership;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Fact;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -34,6 +36,7 @@ public final class WorkDiscovery {
     private final Limits limits;
     private final MoveScheduler mover;
     private final MoverNotifications notifications;
+    private final Consumer<String> listener;
     private final PeriodicTask newOrders;
     private final List<PeriodicTask> routines;
 
@@ -49,7 +52,9 @@ public final class WorkDiscovery {
             Limits limits,
             MoveScheduler mover,
             MoverNotifications notifications,
-            MoverMembership membership) {
+            MoverMembership membership,
+            RoundOpener opener) {
+        this.listener = opener.before(mover::wake);
         this.ports = ports;
         this.limits = limits;
         this.mover = mover;
@@ -73,7 +78,7 @@ public final class WorkDiscovery {
     }
 
     private CompletableFuture<Void> listen() {
-        return notifications.listen(mover::wake).thenAccept(complete -> {
+        return notifications.listen(listener).thenAccept(complete -> {
             if (!complete && !catchingUp) {
                 catchingUp = true;
                 ports.loop().after(SECOND, () -> {

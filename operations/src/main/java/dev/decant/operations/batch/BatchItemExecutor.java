@@ -175,7 +175,7 @@ final class BatchItemExecutor {
                         move.step().isAtLeast(Step.PROMOTED) ? BatchItem.Stage.PROMOTED : BatchItem.Stage.CANCELLED));
             }
             TableIncarnation table = found.get();
-            TableFacts facts = new TableFacts(item.table(), List.of(table), List.of(), List.of());
+            TableFacts facts = new TableFacts(item.table(), List.of(table), List.of(), List.of(), List.of());
             BatchItem.Stage stage = new MoveOutcome(table, move, settings.sites()).stage();
             if (stage == BatchItem.Stage.MOVING) {
                 MoveStatus shown = move.superseded()

@@ -52,7 +52,8 @@ public final class CompactView {
                         (out, fact) ->
                                 out.text(fact.toRow().key()).bytes(fact.toRow().value()))
                 .number(view.revertMark())
-                .flag(view.isRestoring());
+                .flag(view.isRestoring())
+                .code(view.rounds());
         TableView.Bars bars = view.bars();
         return (bars.equals(TableView.Bars.NONE)
                         ? all
@@ -80,6 +81,7 @@ public final class CompactView {
                         new TableHome(in.text(), in.list(CompactView::readOfHome)),
                         in.number(),
                         in.flag(),
+                        in.code(RoundUse.class),
                         in.hasMore() ? new TableView.Bars(in.flag(), in.flag()) : TableView.Bars.NONE));
     }
 

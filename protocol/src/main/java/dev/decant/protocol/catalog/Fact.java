@@ -240,6 +240,22 @@ public sealed interface Fact {
         }
     }
 
+    /** That site orders the table's writes by rounds. Its row lies where those of homes do. */
+    record OfRounds(int incarnation, String site, RoundUse use) implements Fact {
+        @Override
+        public OrderRank rank() {
+            return OrderRank.aboveAll(incarnation);
+        }
+
+        @Override
+        public MetadataRow toRow() {
+            return line(
+                    rank(),
+                    "o" + use.code() + site,
+                    RecordCodec.out().text(site).code(use));
+        }
+    }
+
     private static MetadataRow line(OrderRank rank, String detail, RecordCodec.Out value) {
         return new MetadataRow(rank.key() + detail, STAMP, value.seal());
     }
@@ -267,6 +283,7 @@ public sealed interface Fact {
                             in.code(OfHome.Stage.class),
                             in.list(RecordCodec.In::text));
                 case 'k' -> new OfRestore(rank.incarnation(), in.code(OfRestore.Phase.class), in.text());
+                case 'o' -> new OfRounds(rank.incarnation(), in.text(), in.code(RoundUse.class));
                 case 'e' -> new Elapsed(rank, detail);
                 case 'r' -> detail.isEmpty() ? new Released(rank) : new Switched(rank, detail);
                 case 'w' -> rank.equals(Forgotten.NO_ORDER) ? new Forgotten((int) row.stamp()) : new Waived(rank);

@@ -1,7 +1,9 @@
 package dev.decant.protocol.catalog;
 
 import dev.decant.protocol.row.Amendments;
+import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.PatchedFields;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
 import java.util.Optional;
@@ -21,12 +23,23 @@ public record MarkerFloors(long expired, long refused, long collected, long swit
 
     /** The greatest marker with that root that may have been collected. Every write that has followed it is greater. */
     public Optional<Row> standIn(Key key, Version root) {
+        return standIn(key, DocumentVersion.of(root));
+    }
+
+    /** The same for a write that may be a patch, which that marker would hide. */
+    public Optional<Row> standIn(Key key, DocumentVersion version) {
+        Version root = version.root();
         Version turn = new Version(collected, -1);
         return collected == 0 || root.micros() > collected
                 ? Optional.empty()
                 : Optional.of(Row.amended(
                         key,
                         root,
-                        Amendments.unpatched(turn, Row.deletion(key, turn).cell(), Amendments.Deadline.NONE)));
+                        new Amendments(
+                                turn,
+                                Row.deletion(key, turn).cell(),
+                                Amendments.Deadline.NONE,
+                                version.seen(),
+                                PatchedFields.NONE)));
     }
 }

@@ -18,9 +18,14 @@ import java.util.stream.Stream;
  * @param incarnations the latest first
  * @param ofHomes of any incarnation, in the order of their rows
  * @param ofRestores likewise
+ * @param ofRounds likewise
  */
 public record TableFacts(
-        String table, List<TableIncarnation> incarnations, List<Fact.OfHome> ofHomes, List<Fact.OfRestore> ofRestores) {
+        String table,
+        List<TableIncarnation> incarnations,
+        List<Fact.OfHome> ofHomes,
+        List<Fact.OfRestore> ofRestores,
+        List<Fact.OfRounds> ofRounds) {
     public static TableFacts of(String table, Collection<? extends Fact> facts) {
         Map<OrderRank, List<Fact>> byRank = new TreeMap<>(Comparator.reverseOrder());
         int first = 0;
@@ -41,7 +46,8 @@ public record TableFacts(
                         .map(TableIncarnation::new)
                         .toList(),
                 allOf(Fact.OfHome.class, facts),
-                allOf(Fact.OfRestore.class, facts));
+                allOf(Fact.OfRestore.class, facts),
+                allOf(Fact.OfRounds.class, facts));
     }
 
     private static <T extends Fact> List<T> allOf(Class<T> kind, Collection<? extends Fact> facts) {
@@ -64,6 +70,7 @@ public record TableFacts(
                                 orders().flatMap(it -> it.facts().stream()),
                                 ofHomes.stream(),
                                 ofRestores.stream(),
+                                ofRounds.stream(),
                                 more.stream())
                         .<Fact>flatMap(some -> some)
                         .toList());
@@ -130,7 +137,8 @@ public record TableFacts(
                                 : it)
                         .toList(),
                 ofHomes,
-                ofRestores);
+                ofRestores,
+                ofRounds);
     }
 
     /** The earlier incarnations whose deletion is not known here. It is on its way, or was lost with its site. */
@@ -166,11 +174,21 @@ public record TableFacts(
                                     .with(
                                             homeOf(it),
                                             restore.revertMark(),
+                                            roundUseOf(it, site),
                                             new TableView.Bars(
                                                     revertsOf(it.number()).isClaimedOutside(site),
                                                     restore.lacksMarkers()));
                 })
                 .orElse(TableView.NONE);
+    }
+
+    private RoundUse roundUseOf(TableIncarnation incarnation, String site) {
+        return ofRounds.stream()
+                .filter(it ->
+                        it.incarnation() == incarnation.number() && it.site().equals(site))
+                .map(Fact.OfRounds::use)
+                .max(Comparator.naturalOrder())
+                .orElse(RoundUse.NONE);
     }
 
     public TableRestore restoreOf(TableIncarnation incarnation) {

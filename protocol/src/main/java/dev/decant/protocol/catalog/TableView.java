@@ -1,5 +1,6 @@
 package dev.decant.protocol.catalog;
 
+import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Owed;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
@@ -27,6 +28,7 @@ public record TableView(
         TableHome home,
         long revertMark,
         boolean isRestoring,
+        RoundUse rounds,
         Bars bars) {
     /**
      * The writes that a site refuses.
@@ -51,7 +53,18 @@ public record TableView(
             MarkerFloors markers,
             Optional<Owed> owed,
             boolean getsSkipMirror) {
-        this(incarnation, live, versionFloor, markers, owed, getsSkipMirror, TableHome.NONE, 0, false, Bars.NONE);
+        this(
+                incarnation,
+                live,
+                versionFloor,
+                markers,
+                owed,
+                getsSkipMirror,
+                TableHome.NONE,
+                0,
+                false,
+                RoundUse.NONE,
+                Bars.NONE);
     }
 
     static TableView restoring(int incarnation) {
@@ -65,20 +78,36 @@ public record TableView(
                 TableHome.NONE,
                 0,
                 true,
+                RoundUse.NONE,
                 Bars.NONE);
     }
 
-    TableView with(TableHome its, long mark, Bars barred) {
+    TableView with(TableHome its, long mark, RoundUse use, Bars barred) {
         return live.isEmpty()
                 ? this
                 : new TableView(
-                        incarnation, live, versionFloor, markers, owed, getsSkipMirror, its, mark, false, barred);
+                        incarnation, live, versionFloor, markers, owed, getsSkipMirror, its, mark, false, use, barred);
     }
 
     /** For a retired site, which has no mover to make up for a loss, and is exported as it is. */
     public TableView owingNothing() {
         return new TableView(
-                incarnation, live, versionFloor, markers, Optional.empty(), false, home, revertMark, isRestoring, bars);
+                incarnation,
+                live,
+                versionFloor,
+                markers,
+                Optional.empty(),
+                false,
+                home,
+                revertMark,
+                isRestoring,
+                rounds,
+                bars);
+    }
+
+    /** Whether plain writes and backfills take rounds too. */
+    public boolean ordersAllWrites() {
+        return rounds != RoundUse.NONE && Safeguard.PLAIN_WRITES_TAKE_ROUNDS.holds();
     }
 
     /** What every new timestamp goes above. */

@@ -19,9 +19,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
- * Fills a table beside its clients, with a read and a write for each document, and no round. It is the {@linkplain Backfill row} that
+ * Fills a table beside its clients, with a read and a write for each document, and no round unless all of its writes take one. It is the {@linkplain Backfill row} that
  * keeps clients' writes safe, however late it lands. The read only tells the caller what was there, and spares an earlier backfill.
  */
 public final class Backfills {
@@ -35,8 +36,10 @@ public final class Backfills {
     private final ClusterLevel level;
     private final LeaseGuard guard;
     private final Documents documents;
+    private final Supplier<OrderedWrites> ordered;
 
-    Backfills(ClusterLevel level, LeaseGuard guard, Documents documents) {
+    Backfills(ClusterLevel level, LeaseGuard guard, Documents documents, Supplier<OrderedWrites> ordered) {
+        this.ordered = ordered;
         this.level = level;
         this.guard = guard;
         this.documents = documents;
@@ -52,7 +55,8 @@ public final class Backfills {
         return requireLevel()
                 .thenCompose(reached -> guard.run(table, view -> look(table, view, key, document)))
                 .thenCompose(it -> it.found.isEmpty()
-                        ? store(it.table, it.row, isWanted).thenApply(stored -> outcomeOf(it.row, it.row))
+                        ? store(it.table, it.row, isWanted)
+                                .thenApply(isStored -> isStored ? outcomeOf(it.row, it.row) : SKIPPED)
                         : completedFuture(outcomeOf(it.row, it.found.get())));
     }
 
@@ -73,9 +77,12 @@ public final class Backfills {
         return found.shownVersion().equals(version) ? new Outcome(version, false) : SKIPPED;
     }
 
-    private CompletableFuture<?> store(TableRef table, Row backfill, BooleanSupplier isWanted) {
+    private CompletableFuture<Boolean> store(TableRef table, Row backfill, BooleanSupplier isWanted) {
         boolean[] sent = {false};
         return guard.run(table, view -> {
+                    if (view.ordersAllWrites()) {
+                        return completedFuture(false);
+                    }
                     LiveSet live = documents.serving(view);
                     Row row = view.stamped(backfill);
                     if (!isWanted.getAsBoolean()) {
@@ -83,7 +90,7 @@ public final class Backfills {
                     }
                     if (!hasBegunCollecting(view)) {
                         sent[0] = true;
-                        return live.write(row).thenApply(stored -> row);
+                        return live.write(row).thenApply(stored -> true);
                     }
                     if (!sent[0]) {
                         throw collecting();
@@ -91,7 +98,17 @@ public final class Backfills {
                     // The collection has overtaken it. It can go on only together with what the key has, which may be a
                     // deletion.
                     return live.adopt(List.of(row), false)
-                            .thenApply(taken -> taken.stream().findFirst().orElseThrow(Backfills::collecting));
+                            .thenApply(taken ->
+                                    taken.stream().findFirst().map(it -> true).orElseThrow(Backfills::collecting));
+                })
+                .thenCompose(isStored -> isStored
+                        ? completedFuture(true)
+                        : ordered.get().backfill(table, backfill.key(), backfill.text(), isWanted))
+                .thenApply(isStored -> {
+                    if (!isStored && sent[0]) {
+                        throw new Unavailable("during the write: another has replaced it");
+                    }
+                    return isStored;
                 })
                 .exceptionallyCompose(failure -> {
                     // Once the row may have been stored, this is no refusal.
@@ -104,11 +121,11 @@ public final class Backfills {
     }
 
     /** A backfill is below every floor, so this is the rule by which a plain write's reservation expires. */
-    private static boolean hasBegunCollecting(TableView view) {
+    public static boolean hasBegunCollecting(TableView view) {
         return view.markers().expired() != 0 && Safeguard.COLLECTION_ENDS_BACKFILLS.holds();
     }
 
-    private static RequestRefused collecting() {
+    public static RequestRefused collecting() {
         return new RequestRefused(
                 RequestRefused.Kind.GONE,
                 "deletions-collected",

@@ -13,16 +13,20 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** The two halves of a write that needs no round, and the rules by which one that fails cannot undo a later one. */
-record PlainWrites(Documents documents, Ports ports, LeaseGuard guard, WaitingRows waiting, FailedWrites failedWrites) {
+/** The two halves of a plain write, and the rules by which one that fails cannot undo a later one. */
+record PlainWrites(
+        Documents documents,
+        Ports ports,
+        LeaseGuard guard,
+        WaitingRows waiting,
+        FailedWrites failedWrites,
+        Supplier<OrderedWrites> ordered) {
     /**
      * A version is at most this far ahead of its time, unless it is claimed. With two clocks of three within 25 ms of the truth,
      * a write that begins {@link #FAILS_NO_SOONER} after it was chosen therefore gets a greater one.
@@ -32,7 +36,8 @@ record PlainWrites(Documents documents, Ports ports, LeaseGuard guard, WaitingRo
     private static final Duration FAILS_NO_SOONER = Duration.ofMillis(100);
 
     /** Above what is there, so that a slow clock cannot hide this write behind an earlier one. */
-    CompletableFuture<Version> nextVersion(TableView view, Key key, long afterMicros) {
+    CompletableFuture<Documents.Reservation> reserve(TableRef table, TableView view, Key given, long afterMicros) {
+        Key key = view.key(given);
         LiveSet live = documents.serving(view);
         return LiveSet.forGets(ports, view, waiting, Optional.empty())
                 .latest(key)
@@ -55,9 +60,14 @@ record PlainWrites(Documents documents, Ports ports, LeaseGuard guard, WaitingRo
                                     ports.loop().random().nextLong()));
                     // Time alone will not take later writes above this one, which may fail and land after them.
                     boolean needsClaim = !latest.clocks().isEmpty() && version.micros() - time > UNCLAIMED_LEAD_MICROS;
+                    Documents.Reservation reservation = new Documents.Reservation(
+                            table,
+                            given,
+                            version,
+                            new ReservationTerms(version.micros() == time, view.ordersAllWrites(), Optional.empty()));
                     return needsClaim && Safeguard.CLAIM_AHEAD.holds()
-                            ? live.write(Row.claiming(key, version.micros())).thenApply(claimed -> version)
-                            : CompletableFuture.completedFuture(version);
+                            ? live.write(Row.claiming(key, version.micros())).thenApply(claimed -> reservation)
+                            : CompletableFuture.completedFuture(reservation);
                 });
     }
 
@@ -74,46 +84,80 @@ record PlainWrites(Documents documents, Ports ports, LeaseGuard guard, WaitingRo
         });
     }
 
-    /** It must run within {@link #failingLate}. */
-    CompletableFuture<Version> store(
-            TableRef table, Function<TableView, Row> rowIn, BooleanSupplier isWanted, boolean isRestore) {
-        boolean[] sent = {false};
-        List<Row> written = new ArrayList<>(1);
-        return guard.run(table, view -> {
-                    LiveSet live = documents.serving(view);
-                    Row row = view.stamped(rowIn.apply(view));
-                    documents.used(table, view, row.key().hash());
-                    if (!isWanted.getAsBoolean()) {
-                        throw Unavailable.hungUp();
-                    }
-                    long floor = isRestore
-                            ? view.markers().refused()
-                            : view.markers().expired();
-                    if (row.isRootedUpTo(floor) && Safeguard.REFUSE_BELOW_FLOOR.holds()) {
-                        // A marker that came to a collected copy now could come after that was shown as erased.
-                        boolean isLateMarker = row.isDeletion()
-                                && row.isRootedUpTo(view.markers().collected());
-                        if (!isRestore && (!sent[0] || isLateMarker)) {
-                            throw RequestRefused.reservationExpired();
-                        }
-                        return storeBelowFloor(live, row)
-                                .whenComplete((version, failure) -> sent[0] |=
-                                        failure == null || !(Async.cause(failure) instanceof RequestRefused));
-                    }
-                    sent[0] = true;
-                    written.add(row);
-                    return live.write(row).thenApply(stored -> row.version());
-                })
-                .exceptionallyCompose(failure -> {
-                    // Once the row may have been stored, this is no refusal.
-                    Throwable cause = Async.cause(failure);
-                    Throwable told = sent[0] && (cause instanceof RequestRefused || cause instanceof Overloaded)
-                            ? new Unavailable("during the write: " + cause.getMessage())
-                            : cause;
-                    return written.isEmpty() || isRestore || !(told instanceof Unavailable unavailable)
-                            ? CompletableFuture.failedFuture(told)
-                            : failInOrder(table, written.get(0), unavailable);
-                });
+    /** It must run within {@link #failingLate}, as must the next. */
+    CompletableFuture<Version> store(PlainWrite write, BooleanSupplier isWanted) {
+        Documents.Reservation reserved = write.reservation();
+        if (reserved.terms().isForRounds()) {
+            return ordered.get().write(write, isWanted);
+        }
+        Sending sending = new Sending(reserved.table(), false);
+        // The round is outside the guard, which would begin it anew after a change of the view.
+        return sending.ending(guard.run(
+                        reserved.table(),
+                        view -> view.ordersAllWrites()
+                                ? CompletableFuture.completedFuture(Optional.<Version>empty())
+                                : sending.send(
+                                                view,
+                                                write.rowOf(view.key(reserved.key()), reserved.version()),
+                                                isWanted)
+                                        .thenApply(Optional::of))
+                .thenCompose(stored -> stored.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> ordered.get().write(write, isWanted))));
+    }
+
+    CompletableFuture<Version> restore(TableRef table, Row row) {
+        Sending sending = new Sending(table, true);
+        return sending.ending(guard.run(table, view -> sending.send(view, row, () -> true)));
+    }
+
+    /** One request's row on its way to the live storages, under each view that the request meets. */
+    private final class Sending {
+        private final TableRef table;
+        private final boolean isRestore;
+        private boolean isSent;
+        private Optional<Row> written = Optional.empty();
+
+        Sending(TableRef table, boolean isRestore) {
+            this.table = table;
+            this.isRestore = isRestore;
+        }
+
+        CompletableFuture<Version> send(TableView view, Row unstamped, BooleanSupplier isWanted) {
+            LiveSet live = documents.serving(view);
+            Row row = view.stamped(unstamped);
+            documents.used(table, view, row.key().hash());
+            if (!isWanted.getAsBoolean()) {
+                throw Unavailable.hungUp();
+            }
+            long floor = isRestore ? view.markers().refused() : view.markers().expired();
+            if (row.isRootedUpTo(floor) && Safeguard.REFUSE_BELOW_FLOOR.holds()) {
+                // A marker that came to a collected copy now could come after that was shown as erased.
+                boolean isLateMarker =
+                        row.isDeletion() && row.isRootedUpTo(view.markers().collected());
+                if (!isRestore && (!isSent || isLateMarker)) {
+                    throw RequestRefused.reservationExpired();
+                }
+                return storeBelowFloor(live, row)
+                        .whenComplete((version, failure) ->
+                                isSent |= failure == null || !(Async.cause(failure) instanceof RequestRefused));
+            }
+            isSent = true;
+            written = written.or(() -> Optional.of(row));
+            return live.write(row).thenApply(stored -> row.version());
+        }
+
+        CompletableFuture<Version> ending(CompletableFuture<Version> steps) {
+            return steps.exceptionallyCompose(failure -> {
+                // Once the row may have been stored, this is no refusal.
+                Throwable cause = Async.cause(failure);
+                Throwable told = isSent && (cause instanceof RequestRefused || cause instanceof Overloaded)
+                        ? new Unavailable("during the write: " + cause.getMessage())
+                        : cause;
+                return written.isEmpty() || isRestore || !(told instanceof Unavailable unavailable)
+                        ? CompletableFuture.failedFuture(told)
+                        : failInOrder(table, written.get(), unavailable);
+            });
+        }
     }
 
     /**

@@ -3,12 +3,15 @@ package dev.decant.protocol.documents;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.catalog.TableView;
+import dev.decant.protocol.level.ClusterLevel;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
+import dev.decant.protocol.support.Async;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,11 +23,13 @@ public final class Restores {
     private static final long GREATEST_RESTORED_MICROS = Version.GREATEST_MICROS / 4;
 
     private final ProtocolLoop loop;
+    private final ClusterLevel level;
     private final LeaseGuard guard;
     private final Documents documents;
 
-    Restores(ProtocolLoop loop, LeaseGuard guard, Documents documents) {
+    Restores(ProtocolLoop loop, ClusterLevel level, LeaseGuard guard, Documents documents) {
         this.loop = loop;
+        this.level = level;
         this.guard = guard;
         this.documents = documents;
     }
@@ -69,12 +74,20 @@ public final class Restores {
                         table,
                         view -> checkRestore(view, rowOf.apply(view.key(key)))
                                 .thenApply(it -> new Checked(TableRef.of(table.name(), view.incarnation()), it)))
-                .thenCompose(checked -> documents.store(checked.table(), view -> checked.row(), () -> true, true));
+                .thenCompose(checked -> requireLevelFor(checked.row())
+                        .thenCompose(reached -> documents.restore(checked.table(), checked.row())));
+    }
+
+    /** A node of an earlier release would merge such a patch wrongly. */
+    private CompletableFuture<Void> requireLevelFor(Row row) {
+        return row.shownVersion().lastingMicros() == 0
+                ? Async.done()
+                : level.require(FormatLevel.V7, "restoring a document that was patched at that level");
     }
 
     /** Gives the row to store: for a repeat the one that is there, so that another salt does not make it seem changed. */
     private CompletableFuture<Row> checkRestore(TableView view, Row row) {
-        if (row.micros() > Math.max(GREATEST_RESTORED_MICROS, view.versionFloor())) {
+        if (Math.max(row.micros(), row.claim()) > Math.max(GREATEST_RESTORED_MICROS, view.versionFloor())) {
             throw new RequestRefused(
                     RequestRefused.Kind.INVALID, "invalid-version", "so great a version needs a table with that floor");
         }

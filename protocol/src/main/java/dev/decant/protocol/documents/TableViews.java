@@ -1,5 +1,6 @@
 package dev.decant.protocol.documents;
 
+import dev.decant.protocol.catalog.RoundUse;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.catalog.TableView;
@@ -35,6 +36,16 @@ public interface TableViews {
     /** What to answer in place of deciding a condition by rows that have just been read under that view. Empty if this site may decide. */
     default CompletableFuture<Optional<RuntimeException>> objectionTo(TableView view) {
         return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /** The same for a plain write or a backfill, which builds on nothing, and so need not wait for rows that this site may lack. */
+    default CompletableFuture<Held> holdToOverwrite(TableRef table) {
+        return hold(table);
+    }
+
+    /** Done once a view that is held from then on shows the table's rounds as {@linkplain RoundUse#OPEN open} in this site. */
+    default CompletableFuture<Void> openRounds(TableRef table) {
+        throw new IllegalStateException("only a server takes patches and conditions");
     }
 
     /** A client has asked for a round on this key, which has its hash. */

@@ -77,6 +77,10 @@ final class Bequests implements FailedWrites {
                     if (!stands || row.isRootedUpTo(held.view().markers().expired())) {
                         throw new Unavailable("the facts of table " + subject.table() + " changed");
                     }
+                    // A patch may have been answered without it by now, and only a round can tell.
+                    if (held.view().ordersAllWrites()) {
+                        throw new Unavailable("a round for a write that was sent before its table's first");
+                    }
                     if (told.isDone()) {
                         throw new Unavailable("a ballot for a failed write, whose client has been told");
                     }

@@ -1,12 +1,14 @@
 package dev.decant.protocol.rounds;
 
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.documents.PlainWrite;
 import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.Amendments.Deadline;
 import dev.decant.protocol.row.Backfill;
 import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.JsonMembers;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.PatchStamp;
 import dev.decant.protocol.row.PatchedFields;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
@@ -21,8 +23,9 @@ import java.util.random.RandomGenerator;
  *
  * @param text the document or the patch
  * @param deadline of a put, the document's. Of an expiry, the latest that has passed
+ * @param plain present for a plain write that has its version, which {@link PlainChange} judges
  */
-public record Change(Kind kind, Condition condition, byte[] text, Deadline deadline) {
+public record Change(Kind kind, Condition condition, byte[] text, Deadline deadline, Optional<PlainWrite> plain) {
     public static final int DOCUMENT_BYTES = 1 << 20;
 
     /** A patched row keeps its base, and every name that was removed. */
@@ -35,13 +38,19 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
         PUT,
         DELETE,
         PATCH,
-        EXPIRY
+        EXPIRY,
+        BACKFILL
+    }
+
+    public Change(Kind kind, Condition condition, byte[] text, Deadline deadline) {
+        this(kind, condition, text, deadline, Optional.empty());
     }
 
     /**
      * @param floor the table's, which every new timestamp goes above
      * @param rootFloor what the root of an absent key goes just above
      * @param patchTag what a patch is to be tagged with, or 0 for nothing
+     * @param isOpen whether all of the site's writes take rounds. Only then may a write outrank a plain one that it has not seen
      */
     record Moment(
             long micros,
@@ -50,14 +59,15 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
             int site,
             RandomGenerator random,
             UnaryOperator<Version> marking,
-            long patchTag) {
-        Moment noEarlierThan(long least) {
-            return new Moment(Math.max(micros, least), floor, rootFloor, site, random, marking, patchTag);
+            long patchTag,
+            boolean isOpen) {
+        Moment at(long other) {
+            return new Moment(other, floor, rootFloor, site, random, marking, patchTag, isOpen);
         }
 
         /** It draws here, as a large patch is applied off the loop. */
         Moment withNewTag() {
-            return new Moment(micros, floor, rootFloor, site, random, marking, random.nextLong() | 1);
+            return new Moment(micros, floor, rootFloor, site, random, marking, random.nextLong() | 1, isOpen);
         }
     }
 
@@ -65,6 +75,23 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
 
     static Change expiry(Deadline passed) {
         return new Change(Kind.EXPIRY, Condition.PRESENT, new byte[0], passed);
+    }
+
+    static Change of(PlainWrite write) {
+        return new Change(
+                write.document().isPresent() ? Kind.PUT : Kind.DELETE,
+                Condition.ALWAYS,
+                write.document().orElse(new byte[0]),
+                write.deadline(),
+                Optional.of(write));
+    }
+
+    /** Whether it is a client's, and gets its timestamp in the round. */
+    boolean outranksEarlierWrites() {
+        return plain.isEmpty()
+                && kind != Kind.EXPIRY
+                && kind != Kind.BACKFILL
+                && condition.kind() != Condition.Kind.UNCHANGED;
     }
 
     /** Whether a client has set a condition, which only the table's home decides. */
@@ -88,51 +115,74 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
             case PUT, DELETE -> replace(key, row, now);
             case PATCH -> document.map(it -> patched(it, now)).orElseGet(() -> new Effect(Ruling.Kind.NOT_FOUND, row));
             case EXPIRY -> expire(document.orElseThrow(), now);
+            case BACKFILL -> backfill(Backfill.rowOf(key, text), row);
         };
     }
 
-    /** The root stays, or is the least. Otherwise a plain put with an earlier reservation would be acknowledged, and never seen. */
+    private static Effect backfill(Row filled, Optional<Row> row) {
+        return row.filter(it -> it.isWritten() && !it.shownVersion().equals(filled.shownVersion()))
+                        .isPresent()
+                ? new Effect(Ruling.Kind.CONDITION_FAILED, row)
+                : applied(row.map(it -> it.merge(filled)).orElse(filled));
+    }
+
+    /**
+     * It takes a new root, above all that the row has. A revert does not, nor does any write before format level 7: a plain put with an
+     * earlier reservation takes no round there, and would be acknowledged and never seen.
+     */
     private Effect replace(Key key, Optional<Row> row, Moment now) {
         DocumentVersion old = row.filter(Row::isWritten)
                 .map(Row::shownVersion)
                 .orElseGet(() -> DocumentVersion.of(new Version(now.rootFloor + 1, 0)));
-        Version turn = now.marking.apply(
-                new Version(above(old.turn().micros(), now), Stamps.tagOf(now.site, now.random.nextLong() << 1)));
+        boolean takesRoot = now.isOpen && outranksEarlierWrites() && Safeguard.CONDITION_TAKES_ROOT.holds();
+        long below = takesRoot
+                ? Math.max(old.root().micros(), row.map(Row::greatestMicros).orElse(0L))
+                : old.turn().micros();
+        Version turn =
+                now.marking.apply(new Version(above(below, now), Stamps.tagOf(now.site, now.random.nextLong() << 1)));
         if (turn.micros() > Version.GREATEST_MICROS) {
             return new Effect(Ruling.Kind.NO_GREATER_VERSION, row);
         }
-        Version root = Safeguard.KEEP_ROOT.holds()
-                ? old.root()
-                : new Version(above(old.root().micros(), now), turn.tag());
+        Version root = takesRoot ? turn : leastRootOver(old);
         Row base = kind == Kind.PUT ? Row.document(key, turn, text) : Row.deletion(key, turn);
         return applied(Row.amended(key, root, Amendments.unpatched(turn, base.cell(), deadline)));
+    }
+
+    /** One that none of that version's patches outlives. */
+    private static Version leastRootOver(DocumentVersion old) {
+        return old.lastingMicros() == 0 ? old.root() : new Version(old.lastingMicros(), 0);
     }
 
     private Effect patched(Row row, Moment now) {
         Amendments old = Backfill.underPatch(row);
         // Above every site's, or this patch could lose a field to one that it has seen.
-        long micros = above(
-                Safeguard.PATCH_ABOVE_ALL_SITES.holds()
-                        ? old.seen().values().stream().reduce(0L, Math::max)
-                        : old.seen().getOrDefault(now.site, 0L),
-                now);
+        boolean lasts = now.isOpen && Safeguard.PATCHES_LAST.holds();
+        long ofAll = lasts ? row.greatestMicros() : old.seen().values().stream().reduce(0L, Math::max);
+        long own =
+                Math.max(lasts ? row.micros() : 0, PatchStamp.micros(old.seen().getOrDefault(now.site, 0L)));
+        long micros = above(Safeguard.PATCH_ABOVE_ALL_SITES.holds() ? ofAll : own, now);
         if (micros > Version.GREATEST_MICROS) {
             return new Effect(Ruling.Kind.NO_GREATER_VERSION, Optional.of(row));
         }
+        long stamp = lasts ? PatchStamp.lasting(micros) : micros;
         byte[] document = row.text();
         PatchedFields.Builder changes = new PatchedFields.Builder();
         new JsonMembers(document)
                 .changedBy(new JsonMembers(text))
-                .forEach((name, value) -> changes.add(name, new Amendments.Field(micros, now.site, value)));
+                .forEach((name, value) -> changes.add(name, new Amendments.Field(stamp, now.site, value)));
         SortedMap<Integer, Long> seen = new TreeMap<>(old.seen());
-        seen.put(now.site, micros);
+        seen.put(now.site, stamp);
         SortedMap<Integer, Long> tags = new TreeMap<>(old.patchTags());
         tags.compute(now.site, (site, earlier) -> now.patchTag == 0 ? null : now.patchTag);
         PatchedFields fields = old.fields().merge(changes.build());
         Row patched = Row.amended(
                 row.key(), row.version(), new Amendments(old.turn(), old.base(), old.deadline(), seen, fields, tags));
         // Several sites' patches can together pass the limits. Such a row may then change, but not grow.
+        // Two that cross can both spend the room of one removed value, so each site's part has a bound too.
         boolean isTooLarge = patched.cell().length > Math.max(CELL_BYTES, row.cell().length)
+                || (patched.cell().length > CELL_BYTES
+                        && fields.bytesOf(now.site)
+                                > Math.max(CELL_BYTES, old.fields().bytesOf(now.site)))
                 || (patched.cell().length > DOCUMENT_BYTES
                         && (patched.document().remaining() > Math.max(DOCUMENT_BYTES, document.length)
                                 || bytesOf(now.site, fields) > DOCUMENT_BYTES));
@@ -157,10 +207,11 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
         Version old = row.shownVersion().turn();
         Version turn =
                 new Version(Safeguard.LEAST_EXPIRY.holds() ? old.micros() : above(old.micros(), now), old.tag() + 1);
-        return applied(Row.amended(
+        // It hides the lasting patches, and keeps them for a renewal that is stamped below them.
+        return applied(row.merge(Row.amended(
                 row.key(),
                 row.version(),
-                Amendments.unpatched(turn, Row.deletion(row.key(), turn).cell(), Deadline.NONE)));
+                Amendments.unpatched(turn, Row.deletion(row.key(), turn).cell(), Deadline.NONE))));
     }
 
     private static long above(long micros, Moment now) {

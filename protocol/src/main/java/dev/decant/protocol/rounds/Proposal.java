@@ -81,7 +81,7 @@ record Proposal(
             Optional<Subject> subject = in.optional(Subject::read);
             return new Proposal(
                     subject,
-                    in.optional(row -> new Row(subject.orElseThrow().key(), row.number(), row.bytes())),
+                    in.optional(row -> new Row(subject.orElseThrow().key(), row.number(), row.bytes()).withOwnClaim()),
                     in.list(Ruling::read),
                     in.number(),
                     in.number(),

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.RoundUse;
+import dev.decant.protocol.documents.Backfills;
 import dev.decant.protocol.documents.LiveSet;
 import dev.decant.protocol.documents.TableViews;
 import dev.decant.protocol.documents.WaitingRows;
@@ -15,6 +17,7 @@ import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.CorruptRow;
 import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
@@ -50,6 +53,15 @@ final class Round {
         private static final long serialVersionUID = 1;
 
         Overtaken() {
+            super(null, null, false, false);
+        }
+    }
+
+    /** The request must wait until all of the site's writes of the table take rounds. */
+    static final class NotOpen extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        NotOpen() {
             super(null, null, false, false);
         }
     }
@@ -93,6 +105,9 @@ final class Round {
 
     /** Why this site may not decide conditions, if it may not. */
     private Optional<RuntimeException> objection = Optional.empty();
+
+    /** What the other requests fail with, if only blind ones may be judged. */
+    private Optional<RuntimeException> awaited = Optional.empty();
 
     private Optional<Stamps> stamps = Optional.empty();
     private boolean hasMetLoss;
@@ -138,16 +153,28 @@ final class Round {
     }
 
     /** Answers at least the first request, or fails. Either way it ends the turn. */
-    CompletableFuture<Void> run() {
-        return ballots.prepare(record, ballot)
+    CompletableFuture<Void> run(RoundWindow.Place place) {
+        return place.timing(ballots.prepare(record, ballot))
                 .thenAccept(this::inherit)
-                .thenCompose(promised -> live.read(subject.key()).thenCombine(lookUpFiled(), (row, looked) -> row))
+                .thenCompose(promised -> read().thenCombine(lookUpFiled(), (row, looked) -> row))
                 .thenCompose(read ->
                         requireView().thenCompose(stands -> hearObjection()).thenCompose(heard -> decide(read)))
                 .thenCompose(this::carryOut)
                 .whenComplete((done, failure) ->
                         ballots.finish(turn, failure == null ? done : Optional.empty(), hasTooManyRulings()))
                 .thenRun(() -> answers.forEach(Runnable::run));
+    }
+
+    /** A put or delete replaces a row that is damaged on every replica, as on any table. */
+    private CompletableFuture<Optional<Row>> read() {
+        return live.read(subject.key()).exceptionallyCompose(failure -> {
+            if (Async.cause(failure) instanceof CorruptRow damage
+                    && petitions.stream().anyMatch(Petition::isBlind)) {
+                awaited = Optional.of(damage);
+                return CompletableFuture.completedFuture(Optional.empty());
+            }
+            return CompletableFuture.failedFuture(failure);
+        });
     }
 
     private void requireGranted(BallotStore.Verdict verdict) {
@@ -205,17 +232,21 @@ final class Round {
         inherited.rulings().forEach(it -> rulings.put(it.request().name(), it));
     }
 
-    /** Before the read, which could otherwise miss a row whose ballot was lost. */
+    /** Before the read, which could otherwise miss a row whose ballot was lost. Writes that need not see that row go on. */
     private void requireSettled(List<Long> unsettled) {
         for (Storage storage : held.view().live()) {
             if (unsettled.contains(storage.runs()
                             .get(storage.runOf(subject.key().hash()))
                             .group())
                     && Safeguard.ROUNDS_AWAIT_SETTLING.holds()) {
-                throw new Unavailable(
-                        "every replica of this key in placement " + storage.placement()
-                                + ", in all sites, since this one has lost two disks of its catalog: bring back or replace the node that is away");
+                awaited = Optional.of(
+                        new Unavailable(
+                                "every replica of this key in placement " + storage.placement()
+                                        + ", in all sites, since this one has lost two disks of its catalog: bring back or replace the node that is away"));
             }
+        }
+        if (awaited.isPresent() && petitions.stream().noneMatch(Petition::isBlind)) {
+            throw awaited.get();
         }
     }
 
@@ -247,7 +278,8 @@ final class Round {
                 site,
                 loop.random(),
                 setting.views::marked,
-                0);
+                0,
+                held.view().rounds() == RoundUse.OPEN);
         Optional<Row> inheritedRow = inherited
                 .stamps()
                 .filter(it -> it.areOutdatedBy(read, site))
@@ -290,6 +322,10 @@ final class Round {
 
     private CompletableFuture<Void> judge(Petition petition, Change.Moment now) {
         Change change = petition.change;
+        if (awaited.isPresent() && !petition.isBlind()) {
+            petition.fail(awaited.get());
+            return Async.done();
+        }
         if (change.kind() == Change.Kind.EXPIRY) {
             answers.add(() -> petition.answer.complete(Optional.empty()));
             row = change.applyTo(subject.key(), row, now).row();
@@ -304,6 +340,9 @@ final class Round {
             if (petition.id.isEmpty()) {
                 throw new Overtaken();
             }
+            if (petition.forgetEarlierTries()) {
+                return judge(petition, now);
+            }
             petition.fail(RequestRefused.reservationExpired());
             return Async.done();
         }
@@ -311,6 +350,13 @@ final class Round {
         Ruling known = Safeguard.RULINGS_STAND.holds() ? rulings.getOrDefault(id.name(), filed.get(id.name())) : null;
         if (known != null) {
             answers.add(() -> petition.tell(known));
+            return Async.done();
+        }
+        if (mayBeForgotten(petition) && petition.forgetEarlierTries()) {
+            return judge(petition, now);
+        }
+        if (change.kind() == Change.Kind.BACKFILL && Backfills.hasBegunCollecting(held.view())) {
+            petition.fail(Backfills.collecting());
             return Async.done();
         }
         if (petition.isReservedUpTo(held.view().markers().expired()) || mayBeForgotten(petition)) {
@@ -331,18 +377,34 @@ final class Round {
             petition.fail(Unavailable.hungUp());
             return Async.done();
         }
+        if (change.outranksEarlierWrites() && !now.isOpen() && hasLevelRisen()) {
+            petition.fail(new NotOpen());
+            return Async.done();
+        }
+        if (change.plain().isPresent()) {
+            PlainChange.Outcome outcome = new PlainChange(change.plain().get(), petition.mayBeForgotten)
+                    .applyTo(
+                            subject.key(),
+                            row,
+                            now,
+                            held.view().markers().expired(),
+                            stamps.orElse(Stamps.NONE).known());
+            row = outcome.row();
+            propose(petition, new Ruling(id, outcome.kind(), outcome.version().toString()));
+            return Async.done();
+        }
         Optional<Row> before = row;
         boolean isPatch = change.kind() == Change.Kind.PATCH;
         patchedBytes += isPatch ? before.map(Row::bytes).orElse(0) + change.text().length : 0;
         boolean isTagged = setting.ports.level().hasReached(FormatLevel.V5);
         Change.Moment stamped = (isTagged && isPatch ? now.withNewTag() : now)
-                .noEarlierThan(Math.max(
-                        petition.reservedMicros(), stamps.orElse(Stamps.NONE).known() + 1));
+                .at(Math.max(timeOf(petition, now), stamps.orElse(Stamps.NONE).known() + 1));
         // Any other change draws on the loop's randomness.
         return setting.aside
                 .run(isPatch ? patchedBytes : 0, () -> change.applyTo(subject.key(), before, stamped))
                 .thenAccept(effect -> {
-                    row = effect.row();
+                    boolean isFilled = change.kind() == Change.Kind.BACKFILL && effect.kind() == Ruling.Kind.APPLIED;
+                    row = isFilled ? effect.row().map(held.view()::stamped) : effect.row();
                     stamps = stamps.map(it -> it.making(before, row, site, isTagged));
                     Ruling ruling = new Ruling(
                             id,
@@ -350,10 +412,36 @@ final class Round {
                             row.filter(Row::isWritten)
                                     .map(it -> it.shownVersion().toString())
                                     .orElse(""));
-                    rulings.put(id.name(), ruling);
-                    petition.isProposed = true;
-                    answers.add(() -> petition.tell(ruling));
+                    propose(petition, ruling);
                 });
+    }
+
+    /**
+     * A write that outranks earlier ones counts from its reservation, as a plain one does. So a late try erases no more than an early one
+     * would have, and overtakes no write that was reserved to follow it. Without a reservation it goes above the row's claim, which may be
+     * that of a plain write that has failed, and is ahead of the clocks.
+     */
+    private long timeOf(Petition petition, Change.Moment now) {
+        if (!now.isOpen() || !petition.change.outranksEarlierWrites()) {
+            return Math.max(now.micros(), petition.reservedMicros());
+        }
+        long claim = row.filter(it -> Safeguard.PATCH_ABOVE_ALL_SITES.holds())
+                .map(Row::claim)
+                .orElse(0L);
+        return petition.reservedMicros() != 0 ? petition.reservedMicros() : Math.max(now.micros(), claim + 1);
+    }
+
+    private void propose(Petition petition, Ruling ruling) {
+        rulings.put(ruling.request().name(), ruling);
+        petition.isProposed = true;
+        answers.add(() -> petition.tell(ruling));
+    }
+
+    /** A fact or a row may show that before this process has heard of it. */
+    private boolean hasLevelRisen() {
+        return setting.ports.level().hasReached(FormatLevel.V7)
+                || held.view().rounds() != RoundUse.NONE
+                || row.filter(it -> it.shownVersion().lastingMicros() != 0).isPresent();
     }
 
     /** It is refused only once this ballot is accepted. Until then, the unknown stamp may be that of a round which has overtaken this one. */

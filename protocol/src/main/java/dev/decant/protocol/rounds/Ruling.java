@@ -23,7 +23,11 @@ public record Ruling(RequestId request, Kind kind, String version) {
         NOT_FOUND(3),
         TOO_LARGE(4),
         NO_GREATER_VERSION(5),
-        NOT_HOME(6);
+        NOT_HOME(6),
+        /** A plain write that no try has stored, and none will. */
+        OVERTAKEN(7),
+        /** One that no try will store, though an earlier one may have. */
+        FORGOTTEN(8);
 
         private final int code;
 
@@ -37,11 +41,9 @@ public record Ruling(RequestId request, Kind kind, String version) {
         }
     }
 
-    /** The root of that version. */
-    public Optional<Version> root() {
-        return DocumentVersion.parse(version)
-                .filter(it -> kind != Kind.NOT_HOME)
-                .map(DocumentVersion::root);
+    /** That version, if it is one. */
+    public Optional<DocumentVersion> shown() {
+        return DocumentVersion.parse(version).filter(it -> kind != Kind.NOT_HOME);
     }
 
     Ruling requireFor(RequestId asked) {
@@ -61,6 +63,8 @@ public record Ruling(RequestId request, Kind kind, String version) {
                         "condition-failed",
                         "the document is not as the condition says: read it again");
             case NOT_HOME -> throw RequestRefused.notHome(version);
+            case OVERTAKEN -> throw RequestRefused.reservationOvertaken();
+            case FORGOTTEN -> throw RequestRefused.reservationExpired();
             case NOT_FOUND -> throw RequestRefused.noDocument();
             case TOO_LARGE ->
                 throw new RequestRefused(

@@ -1,6 +1,7 @@
 package dev.decant.protocol.rounds;
 
 import dev.decant.protocol.row.DocumentVersion;
+import dev.decant.protocol.row.PatchStamp;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.RecordCodec;
@@ -70,7 +71,7 @@ record Stamps(long known, long forgotten, long base, List<Open> open) {
 
     private static long stampIn(DocumentVersion version, int site) {
         long stamp = Math.max(
-                version.seen().getOrDefault(site, 0L),
+                PatchStamp.micros(version.seen().getOrDefault(site, 0L)),
                 version.turn().tag() >>> SITE_SHIFT == site ? version.turn().micros() : 0);
         return stamp <= GREATEST ? stamp : 0;
     }

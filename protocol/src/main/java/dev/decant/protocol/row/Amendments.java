@@ -10,14 +10,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * What has become of a row since its <em>root</em>, the last plain write. Conditional writes, patches and
- * deadlines make such rows.
+ * What a row has beside its <em>root</em>, which is the version of its last put or delete. Conditional writes, patches and
+ * deadlines make such rows. A revert keeps the root that it finds, as conditional writes did before format level 7.
  *
  * <p>Sites go by their permanent numbers.
  *
  * @param turn of the last conditional put or delete, or zero
  * @param base the plain cell of that write, or of the root's
- * @param seen for each site, the timestamp of its last patch of this base
+ * @param seen for each site, the {@link PatchStamp} of its last patch that the row has
  * @param fields each top-level name that has been patched
  * @param patchTags for each site, a random tag of that last patch, from format level 5 on. Two rival patches can have one version, and only
  *     this tells which of them the row has. No client sees it
@@ -50,7 +50,10 @@ public record Amendments(
         public static final Deadline NONE = new Deadline(0, 0);
     }
 
-    /** @param value JSON text, or empty if the name was removed */
+    /**
+     * @param micros a {@link PatchStamp}
+     * @param value JSON text, or empty if the name was removed
+     */
     public record Field(long micros, int site, byte[] value) {
         static final Comparator<Field> ORDER = Comparator.comparingLong(Field::micros)
                 .thenComparingInt(Field::site)
@@ -65,9 +68,11 @@ public record Amendments(
         return new Amendments(turn, plainCell, deadline, new TreeMap<>(), PatchedFields.NONE);
     }
 
-    /** The base's text with the patches. */
+    /** The base's text with the patches. A deletion's marker hides them. */
     byte[] render(byte[] baseText) {
-        return fields.isEmpty() ? baseText : new JsonMembers(baseText).with(fields, Field::value);
+        return fields.isEmpty() || baseText.length == 0
+                ? baseText
+                : new JsonMembers(baseText).with(fields, Field::value);
     }
 
     /** Reads only that part of the bytes, which may be damaged. */
@@ -107,15 +112,27 @@ public record Amendments(
         return all;
     }
 
-    /** Patches die with their base. Those of one base are all kept, and of one name the later. */
-    Amendments merge(Amendments other) {
-        int order = BY_BASE.compare(this, other);
-        if (order != 0 && !turn.equals(other.turn)) {
-            return order > 0 ? this : other;
-        }
+    /** Of two rows with that root. */
+    Amendments merge(Amendments other, Version root) {
+        Amendments greater = BY_BASE.compare(this, other) >= 0 ? this : other;
+        Amendments lesser = BY_BASE.compare(this, other) >= 0 ? other : this;
+        return greater.withPatchesOf(turn.equals(other.turn) ? lesser : lesser.outliving(root));
+    }
+
+    /** With only the patches that stay on another base with that root. */
+    Amendments outliving(Version root) {
+        SortedMap<Integer, Long> later = new TreeMap<>(seen);
+        later.values().removeIf(stamp -> !PatchStamp.outlives(stamp, root));
+        SortedMap<Integer, Long> tags = new TreeMap<>(patchTags);
+        tags.keySet().retainAll(later.keySet());
+        return new Amendments(
+                turn, base, deadline, later, later.isEmpty() ? PatchedFields.NONE : fields.outliving(root), tags);
+    }
+
+    /** This base, with the patches of both, and of one name the later. */
+    Amendments withPatchesOf(Amendments other) {
         SortedMap<Integer, Long> allSeen = new TreeMap<>(seen);
         other.seen.forEach((site, micros) -> allSeen.merge(site, micros, Math::max));
-        Amendments greater = order >= 0 ? this : other;
         SortedMap<Integer, Long> tags = new TreeMap<>();
         for (Amendments each : List.of(this, other)) {
             each.patchTags.forEach((site, tag) -> {
@@ -124,7 +141,7 @@ public record Amendments(
                 }
             });
         }
-        return new Amendments(turn, greater.base, greater.deadline, allSeen, fields.merge(other.fields), tags);
+        return new Amendments(turn, base, deadline, allSeen, fields.merge(other.fields), tags);
     }
 
     byte[] toBytes() {

@@ -10,7 +10,7 @@ import java.util.TreeMap;
  * The version that clients see: the root, the turn, and each site's last patch, in words of 16 digits. Zero words at the end
  * are left out, so a plain write shows just its root, and the strings compare as the versions do.
  *
- * @param seen by the sites' permanent numbers
+ * @param seen a {@link PatchStamp} for each site that has patched, by its permanent number
  */
 public record DocumentVersion(Version root, Version turn, SortedMap<Integer, Long> seen) {
     private static final int DIGITS = 16;
@@ -32,7 +32,8 @@ public record DocumentVersion(Version root, Version turn, SortedMap<Integer, Lon
         for (int i = 0; i < count; i++) {
             words[i] = HexFormat.fromHexDigitsToLong(text, i * DIGITS, (i + 1) * DIGITS);
             boolean isTag = i == 1 || i == 3;
-            if (!isTag && Long.compareUnsigned(words[i], Version.GREATEST_MICROS) > 0) {
+            long micros = i < FIRST_SEEN ? words[i] : PatchStamp.micros(words[i]);
+            if (!isTag && Long.compareUnsigned(micros, Version.GREATEST_MICROS) > 0) {
                 return Optional.empty();
             }
             if (i >= FIRST_SEEN && words[i] != 0) {
@@ -46,10 +47,23 @@ public record DocumentVersion(Version root, Version turn, SortedMap<Integer, Lon
     /** Whether this has the other's write, or overrules it. Another site's patch can be greater, and do neither. */
     public boolean covers(DocumentVersion other) {
         int order = root.equals(other.root) ? turn.compareTo(other.turn) : root.compareTo(other.root);
-        return order > 0
-                || (order == 0
-                        && other.seen.entrySet().stream()
-                                .allMatch(it -> seen.getOrDefault(it.getKey(), 0L) >= it.getValue()));
+        return order >= 0
+                && other.seen.entrySet().stream()
+                        .allMatch(it -> seen.getOrDefault(it.getKey(), 0L) >= it.getValue()
+                                || (order > 0 && !PatchStamp.outlives(it.getValue(), root)));
+    }
+
+    /** The greatest timestamp that a conditional write or a patch has left, or 0. */
+    public long amendedMicros() {
+        return seen.values().stream().map(PatchStamp::micros).reduce(turn.micros(), Math::max);
+    }
+
+    /** The greatest timestamp of its lasting patches, or 0. */
+    public long lastingMicros() {
+        return seen.values().stream()
+                .filter(PatchStamp::isLasting)
+                .map(PatchStamp::micros)
+                .reduce(0L, Math::max);
     }
 
     @Override

@@ -56,6 +56,28 @@ public final class PatchedFields extends AbstractMap<String, Amendments.Field> {
         return new PatchedFields(out.putInt(0, count).flip());
     }
 
+    /** Those that {@linkplain PatchStamp#outlives outlive} their base. */
+    PatchedFields outliving(Version root) {
+        ByteBuffer out = ByteBuffer.allocate(bytes.limit()).putInt(0);
+        int count = 0;
+        for (Cursor each = new Cursor(bytes); !each.isAtEnd(); each.advance()) {
+            if (PatchStamp.outlives(each.stamp(), root)) {
+                each.copyTo(out);
+                count++;
+            }
+        }
+        return new PatchedFields(out.putInt(0, count).flip());
+    }
+
+    /** What that site's fields take in a cell, with the names that it has removed. */
+    public long bytesOf(int site) {
+        long all = 0;
+        for (Cursor each = new Cursor(bytes); !each.isAtEnd(); each.advance()) {
+            all += each.site() == site ? each.end - each.start : 0;
+        }
+        return all;
+    }
+
     private static Amendments.Field fieldIn(ByteBuffer in) {
         return new Amendments.Field(in.getLong(), in.getInt(), Amendments.bytes(in));
     }
@@ -116,6 +138,14 @@ public final class PatchedFields extends AbstractMap<String, Amendments.Field> {
                 return true;
             }
             return Amendments.Field.ORDER.compare(field(), other.field()) >= 0;
+        }
+
+        int site() {
+            return all.getInt(nameEnd + Long.BYTES);
+        }
+
+        long stamp() {
+            return all.getLong(nameEnd);
         }
 
         private Amendments.Field field() {

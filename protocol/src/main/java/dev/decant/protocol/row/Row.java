@@ -14,7 +14,7 @@ import java.util.List;
  * The kind is also the format's version: any other layout of what follows it gets a new kind.
  *
  * @param claim 0, or a timestamp above {@code micros} that a write has chosen and may yet store. Later writes go above it,
- *     and no client sees it
+ *     and no client sees it. A row also claims the timestamps of its {@linkplain PatchStamp lasting} patches
  */
 public record Row(Key key, long micros, byte[] cell, long claim) {
     public static final int HEADER_BYTES = 13;
@@ -57,7 +57,13 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
 
     /** A row that conditional writes, patches or a deadline have added to. Its checksum is made anew when two are merged. */
     public static Row amended(Key key, Version root, Amendments amendments) {
-        return seal(key, root, AMENDED, amendments.toBytes());
+        return seal(key, root, AMENDED, amendments.toBytes()).withOwnClaim();
+    }
+
+    /** With no claim but that of its lasting patches, by which its head shows that it may add to a row with a greater root. */
+    public Row withOwnClaim() {
+        long own = is(AMENDED) ? shownVersion().lastingMicros() : 0;
+        return own == claim ? this : new Row(key, micros, cell, own);
     }
 
     public static Row document(Key key, Version version, byte[] document) {
@@ -109,21 +115,38 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
 
     private Row mergeCells(Row other) {
         int order = version().compareTo(other.version());
-        if (order != 0 || Arrays.equals(cell, other.cell)) {
-            return order < 0 ? other : this;
+        if (order != 0) {
+            return order < 0 ? other.withLaterPatchesOf(this) : withLaterPatchesOf(other);
+        }
+        if (Arrays.equals(cell, other.cell)) {
+            return this;
         }
         if (!isIntact() || !other.isIntact()) {
             return other.isIntact() ? other : this;
         }
         if (is(AMENDED) || other.is(AMENDED)) {
-            Row merged = amended(key, version(), amendments().merge(other.amendments()));
-            return Arrays.equals(merged.cell, cell) ? this : merged;
+            return with(amendments().merge(other.amendments(), version()));
         }
         if (is(CATALOG_LINE) && other.is(CATALOG_LINE)) {
             order = Arrays.compareUnsigned(lineValue(), other.lineValue());
             return order < 0 || (order == 0 && lineEndMicros() < other.lineEndMicros()) ? other : this;
         }
         return Arrays.compareUnsigned(cell, other.cell) < 0 ? other : this;
+    }
+
+    /** A put or delete replaces only what is stamped below it, whichever root a later patch was made on. */
+    private Row withLaterPatchesOf(Row lesser) {
+        boolean hasAny = lesser.is(AMENDED)
+                && lesser.isIntact()
+                && lesser.shownVersion().lastingMicros() > Math.max(0, micros)
+                && (is(AMENDED) || isPlain(ByteBuffer.wrap(cell)))
+                && isIntact();
+        return hasAny ? with(amendments().withPatchesOf(lesser.amendments().outliving(version()))) : this;
+    }
+
+    private Row with(Amendments merged) {
+        Row row = amended(key, version(), merged);
+        return Arrays.equals(row.cell, cell) ? this : row;
     }
 
     private Row withClaim(long greatest) {
@@ -150,12 +173,7 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
 
     /** Of all timestamps in the version that clients see. */
     public long greatestMicros() {
-        if (!is(AMENDED)) {
-            return micros;
-        }
-        DocumentVersion shown = shownVersion();
-        return shown.seen().values().stream()
-                .reduce(Math.max(micros, shown.turn().micros()), Math::max);
+        return is(AMENDED) ? Math.max(micros, shownVersion().amendedMicros()) : micros;
     }
 
     public boolean isAmended() {

@@ -9,8 +9,13 @@ public record RowHead(Key key, Version version, long claim, long fingerprint, bo
     /** True only if the other's row would add nothing to this one's. If not, only the rows themselves can tell. */
     public boolean covers(RowHead other) {
         int order = version.compareTo(other.version);
-        return (order > 0 || (order == 0 && fingerprint == other.fingerprint))
+        return (order > 0 ? !other.mayOutlive(version) : order == 0 && fingerprint == other.fingerprint)
                 && greatestMicros() >= other.greatestMicros();
+    }
+
+    /** Whether its row may have patches that stay on that root. A row claims their timestamps, and a mere claim has none. */
+    public boolean mayOutlive(Version root) {
+        return claim > root.micros() && version.micros() >= 0;
     }
 
     /** What a new write must go above. */

@@ -78,6 +78,7 @@ class CompactViewTest {
                 new TableHome(random.nextBoolean() ? "" : "b", claims),
                 random.nextLong(),
                 random.nextBoolean(),
+                List.of(RoundUse.values()).get(random.nextInt(3)),
                 new TableView.Bars(random.nextBoolean(), random.nextBoolean()));
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -17,7 +18,7 @@ class RowMergeTest {
     private static final Key KEY = Key.of("k");
     private static final Version ROOT = new Version(10, 1);
 
-    @Property(seed = "1", tries = 20_000)
+    @Property(seed = "1", tries = 100_000)
     void rowsMayArriveTwiceOrInAnyOrder(@ForAll("rows") Row a, @ForAll("rows") Row b, @ForAll("rows") Row c) {
         assertThat(a.merge(a)).isSameAs(a);
         assertThat(a.merge(b)).isEqualTo(b.merge(a));
@@ -52,6 +53,28 @@ class RowMergeTest {
                 .extracting(Amendments.Field::micros)
                 .containsExactly(5L, 3L);
         assertThat(merged.merge(patched(1, 0, "c", 1)).amendments().fields()).containsOnlyKeys("c");
+    }
+
+    @Test
+    void aLastingPatchStaysOnAnyRootBelowIt() {
+        Row patched = patched(0, 0, "a", PatchStamp.lasting(20)).merge(patched(0, 1, "b", PatchStamp.lasting(30)));
+        Row between = Row.document(KEY, new Version(20, 1), bytes("{\"c\":1}"));
+        Row above = Row.document(KEY, new Version(30, 1), bytes("{}"));
+
+        assertThat(patched.merge(between).text()).isEqualTo(bytes("{\"c\":1,\"b\":1}"));
+        assertThat(between.head().covers(patched.head())).isFalse();
+        assertThat(patched.merge(above)).isEqualTo(above);
+    }
+
+    @Test
+    void aDeletionHidesItAndKeepsItForAPutInBetween() {
+        Row hidden = patched(0, 0, "a", PatchStamp.lasting(30)).merge(Row.deletion(KEY, new Version(15, 1)));
+
+        assertThat(hidden.isDeletion()).isTrue();
+        assertThat(hidden.isMarkerUpTo(29)).isFalse();
+        assertThat(hidden.merge(Row.document(KEY, new Version(20, 1), bytes("{}")))
+                        .text())
+                .isEqualTo(bytes("{\"a\":1}"));
     }
 
     @Test
@@ -92,11 +115,12 @@ class RowMergeTest {
         return Arbitraries.randomValue(random -> {
             Version version = random.nextInt(3) > 0 ? ROOT : new Version(9 + random.nextInt(3), random.nextInt(3) - 1);
             Row row =
-                    switch (random.nextInt(6)) {
+                    switch (random.nextInt(9)) {
                         case 0 -> Row.deletion(KEY, version);
                         case 1 -> Row.document(KEY, version, bytes("{}"));
                         case 2 -> Row.restored(KEY, version, bytes("{}"), random.nextInt(3));
                         case 3 -> Row.claiming(KEY, 8 + random.nextInt(6));
+                        case 4, 5, 6 -> lasting(version, random);
                         default ->
                             patched(
                                     random.nextInt(2),
@@ -109,17 +133,36 @@ class RowMergeTest {
         });
     }
 
+    /** A document or a marker with patches of both kinds, which are stamped around the other rows' roots. */
+    private static Row lasting(Version root, Random random) {
+        Version turn = new Version(random.nextInt(2), 0);
+        byte[] base = (random.nextInt(4) == 0 ? Row.deletion(KEY, root) : Row.document(KEY, root, bytes("{}"))).cell();
+        Row row = Row.amended(KEY, root, Amendments.unpatched(turn, base, Amendments.Deadline.NONE));
+        for (int left = 1 + random.nextInt(3); left > 0; left--) {
+            long micros = root.micros() + 1 + random.nextInt(3);
+            long stamp = random.nextInt(4) == 0 ? micros : PatchStamp.lasting(micros);
+            row = row.merge(
+                    patched(root, turn, base, random.nextInt(2), "f" + random.nextInt(2), stamp, random.nextInt(3)));
+        }
+        return row;
+    }
+
     private static Row patched(long turn, int site, String name, long micros) {
         return patched(turn, site, name, micros, 0);
     }
 
     private static Row patched(long turn, int site, String name, long micros, long tag) {
+        return patched(
+                ROOT, new Version(turn, 0), Row.document(KEY, ROOT, bytes("{}")).cell(), site, name, micros, tag);
+    }
+
+    private static Row patched(Version root, Version turn, byte[] base, int site, String name, long micros, long tag) {
         return Row.amended(
                 KEY,
-                ROOT,
+                root,
                 new Amendments(
-                        new Version(turn, 0),
-                        Row.document(KEY, ROOT, bytes("{}")).cell(),
+                        turn,
+                        base,
                         Amendments.Deadline.NONE,
                         new TreeMap<>(Map.of(site, micros)),
                         PatchedFields.of(Map.of(name, new Amendments.Field(micros, site, bytes("1")))),

@@ -7,6 +7,7 @@ import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
@@ -74,7 +75,7 @@ final class BatchOpExecutor {
     /** The timestamp of each key's last reservation by this batch. */
     private final Map<Name, Long> reserved = new HashMap<>();
 
-    /** The positions of each key's plain writes that have reservations. */
+    /** The positions of each key's writes that have reservations. */
     private final Map<Name, NavigableSet<Integer>> reservedWrites = new HashMap<>();
 
     private Optional<CompletableFuture<Void>> digestsTaken = Optional.empty();
@@ -94,7 +95,7 @@ final class BatchOpExecutor {
         this.began = loop.nanos();
         for (int position = 0; position < ops.size(); position++) {
             BatchOp op = ops.get(position);
-            if (op.reservation() != null && !op.isRound() && op.kind() != BatchOp.Kind.BACKFILL) {
+            if (op.reservation() != null && op.kind() != BatchOp.Kind.BACKFILL) {
                 reservedWrites
                         .computeIfAbsent(Name.of(op), first -> new TreeSet<>())
                         .add(position);
@@ -218,14 +219,14 @@ final class BatchOpExecutor {
     }
 
     /**
-     * A get cannot come before a write that what it found overrules. It is the get that is refused, as another try may have stored the write.
+     * A get cannot come before a write that what it found may have, or overrules. It is the get that is refused, as another try may have stored the write.
      */
     private CompletableFuture<Optional<Row>> requireBeforeNextWrite(int position, Optional<Row> found) {
         Optional<BatchOp> next = found.flatMap(
                         row -> Optional.ofNullable(reservedWrites.get(Name.of(ops.get(position)))))
                 .map(positions -> positions.higher(position))
                 .map(ops::get);
-        if (next.isEmpty()) {
+        if (next.isEmpty() || orderOf(next.get()).hasLeft(found.orElseThrow())) {
             return completedFuture(found);
         }
         BatchOp write = next.get();
@@ -234,12 +235,19 @@ final class BatchOpExecutor {
                     if (failure != null && Problem.of(failure).status() >= 500) {
                         throw new CompletionException(failure);
                     }
-                    if (failure == null && found.orElseThrow().version().compareTo(version) > 0) {
+                    if (failure == null && mayFollow(found.orElseThrow(), write, version)) {
                         throw WriteOrder.overtaken(
                                 "the key was written after the reservation of the batch's next write of it: get it by itself");
                     }
                     return found;
                 });
+    }
+
+    /** A round stamps a write no lower than its reservation. */
+    private static boolean mayFollow(Row found, BatchOp write, Version reserved) {
+        return write.isRound()
+                ? found.greatestMicros() >= reserved.micros()
+                : found.version().compareTo(reserved) >= 0;
     }
 
     private CompletableFuture<Result> write(BatchOp op) {

@@ -8,6 +8,7 @@ import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.Backfills;
 import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.documents.Documents.Reservation;
+import dev.decant.protocol.documents.ReservationTerms;
 import dev.decant.protocol.level.ClusterLevel;
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.rounds.Change;
@@ -16,7 +17,9 @@ import dev.decant.protocol.rounds.Rounds;
 import dev.decant.protocol.rounds.Ruling;
 import dev.decant.protocol.rounds.SiteCounts;
 import dev.decant.protocol.row.Amendments;
+import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.access.ReservationSecrets;
@@ -30,6 +33,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +44,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A reservation's text is {@code format (1) | incarnation (4) | timestamp (8) | epoch (3) | random (5) | signature (15)} in Base64.
  * After a loss, the last three bytes of the version's tag take the place of the signature's first three. One that is for a certain
- * write ends with 12 more bytes, the first of that write's digest. Nothing records a plain write's reservation, so only these can show
- * that it is used for another.
+ * write ends with 12 more bytes, the first of that write's digest. From format level 7 on, the format's byte also has flags.
  */
 public record DocumentWrites(
         Documents documents, Rounds rounds, SiteCounts counts, ReservationSecrets secrets, ClusterLevel level) {
@@ -50,6 +53,16 @@ public record DocumentWrites(
     private static final byte FORMAT = 1;
 
     private static final byte MARKED_FORMAT = 2;
+
+    /** The flags of {@link ReservationTerms}. */
+    private static final int ON_TIME = 4;
+
+    private static final int FOR_ROUNDS = 8;
+
+    /** It has no digest, so the tag of each plain write that uses it begins with its random bytes. Nothing else records that use. */
+    private static final int NAMES_ITS_ROWS = 16;
+
+    private static final int FLAGS = ON_TIME | FOR_ROUNDS | NAMES_ITS_ROWS;
     private static final int BYTES = 36;
     private static final int DIGEST_BYTES = 12;
     private static final int FIELD_BYTES = 21;
@@ -63,7 +76,7 @@ public record DocumentWrites(
     /** Making one costs more than a signature. */
     private static final ThreadLocal<Keyed> LAST_KEYED = new ThreadLocal<>();
     /** A reservation as it stands for one request: a plain write takes the version, and any other the id. */
-    private record Opened(Reservation reservation, RequestId id) {}
+    private record Opened(Reservation reservation, RequestId id, boolean namesItsRows) {}
 
     /** A server of release 0.6.0 would refuse a reservation with a digest as one that nobody gave. */
     CompletableFuture<Void> requireDigestsTaken() {
@@ -76,7 +89,8 @@ public record DocumentWrites(
             Version chosen = reservation.version();
             boolean isMarked = documents.losses().isMarking();
             ByteBuffer text = ByteBuffer.allocate(BYTES + (digest.isPresent() ? DIGEST_BYTES : 0))
-                    .put(isMarked ? MARKED_FORMAT : FORMAT)
+                    .put((byte)
+                            ((isMarked ? MARKED_FORMAT : FORMAT) | flagsOf(reservation.terms(), digest.isPresent())))
                     .putInt(reservation.table().incarnation().orElseThrow())
                     .putLong(chosen.micros())
                     .putLong((epoch << RANDOM_BITS) | (chosen.tag() >>> (Long.SIZE - RANDOM_BITS)));
@@ -89,8 +103,16 @@ public record DocumentWrites(
         });
     }
 
+    private int flagsOf(ReservationTerms terms, boolean hasDigest) {
+        return terms.isForRounds() || level.hasReached(FormatLevel.V7)
+                ? (terms.isOnTime() ? ON_TIME : 0)
+                        | (terms.isForRounds() ? FOR_ROUNDS : 0)
+                        | (hasDigest ? 0 : NAMES_ITS_ROWS)
+                : 0;
+    }
+
     private static int markBytesOf(byte[] text) {
-        return text[0] == MARKED_FORMAT ? MARK_BYTES : 0;
+        return (text[0] & ~FLAGS) == MARKED_FORMAT ? MARK_BYTES : 0;
     }
 
     /**
@@ -102,7 +124,9 @@ public record DocumentWrites(
      */
     public CompletableFuture<Version> write(
             TableRef table, Key key, byte @Nullable [] document, @Nullable String reservation, Caller caller) {
-        return writePlainly(table, key, WriteRequest.plain(document), reservation, caller, new WriteOrder());
+        return write(table, key, WriteRequest.plain(document), reservation, caller, new WriteOrder())
+                .thenApply(
+                        version -> DocumentVersion.parse(version).orElseThrow().root());
     }
 
     /**
@@ -115,9 +139,28 @@ public record DocumentWrites(
             @Nullable String reservation,
             Caller caller,
             WriteOrder order) {
-        if (request.isPlain()) {
-            return writePlainly(table, key, request, reservation, caller, order).thenApply(Version::toString);
+        if (!request.isPlain()) {
+            return writeInOrder(table, key, request, reservation, caller, order);
         }
+        Supplier<CompletableFuture<Version>> once = () -> writeOnce(table, key, request, reservation, caller, order);
+        if (reservation != null) {
+            return once.get().thenApply(order::stored);
+        }
+        // Another version could be overtaken too, for as long as the key is patched. One that the round chooses cannot.
+        return Documents.withFreshVersion(once)
+                .thenApply(order::stored)
+                .exceptionallyCompose(failure -> RequestRefused.isOvertaken(Async.cause(failure))
+                        ? writeInOrder(table, key, request, null, caller, order)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<String> writeInOrder(
+            TableRef table,
+            Key key,
+            WriteRequest request,
+            @Nullable String reservation,
+            Caller caller,
+            WriteOrder order) {
         CompletableFuture<Ruling> ruled = reservation == null
                 ? writeByRound(table, key, request, Optional.empty(), caller)
                 : open(reservation, table, key, request)
@@ -125,7 +168,7 @@ public record DocumentWrites(
                                 .thenCompose(begun -> writeByRound(
                                         it.reservation.table(), key, request, Optional.of(it.id), caller)));
         return ruled.thenApply(ruling -> {
-            ruling.root().ifPresent(order::reached);
+            ruling.shown().ifPresent(order::ruled);
             return ruling.answer();
         });
     }
@@ -155,18 +198,6 @@ public record DocumentWrites(
                 .thenCompose(change -> rounds.rule(table, key, change, id, caller::isConnected));
     }
 
-    private CompletableFuture<Version> writePlainly(
-            TableRef table,
-            Key key,
-            WriteRequest request,
-            @Nullable String reservation,
-            Caller caller,
-            WriteOrder order) {
-        return reservation == null
-                ? Documents.withFreshVersion(() -> writeOnce(table, key, request, null, caller, order))
-                : writeOnce(table, key, request, reservation, caller, order);
-    }
-
     private CompletableFuture<Version> writeOnce(
             TableRef table,
             Key key,
@@ -176,15 +207,41 @@ public record DocumentWrites(
             WriteOrder order) {
         return (reservation == null
                         ? documents.reserve(table, key, order.latestMicros())
-                        : documents
-                                .failingLate(() -> open(reservation, table, key, request))
-                                .thenApply(Opened::reservation))
+                        : documents.failingLate(() ->
+                                open(reservation, table, key, request).thenCompose(it -> requireUnused(it, request))))
                 .thenCompose(it -> {
                     order.requireNotOvertaken(it.version());
-                    order.reached(it.version());
+                    order.sending(it);
                     return caller.hearOut().thenApply(heard -> it);
                 })
                 .thenCompose(it -> documents.failingLate(() -> store(it, request, caller)));
+    }
+
+    /**
+     * A second write with one reservation would have the first one's timestamp, and could be acknowledged and never seen. Two that are
+     * sent at once may both pass, and then either can come first. A round has its rulings to go by.
+     */
+    private CompletableFuture<Reservation> requireUnused(Opened opened, WriteRequest request) {
+        Reservation reserved = opened.reservation;
+        if (!opened.namesItsRows || reserved.terms().isForRounds()) {
+            return completedFuture(reserved);
+        }
+        Version own = reserved.version();
+        return documents.lookBefore(reserved).thenApply(found -> {
+            if (found.filter(row -> row.micros() == own.micros()
+                            && (row.version().tag() ^ own.tag()) >>> Integer.SIZE == 0
+                            && row.isIntact()
+                            && (!row.version().equals(own) || hasOtherText(row, request)))
+                    .isPresent()) {
+                throw RequestRefused.reservationReused();
+            }
+            return reserved;
+        });
+    }
+
+    /** After a loss, only a byte of the tag comes from the text. */
+    private static boolean hasOtherText(Row row, WriteRequest request) {
+        return row.shownVersion().turn().equals(Amendments.NO_TURN) && !Arrays.equals(row.baseText(), request.text());
     }
 
     private CompletableFuture<Version> store(Reservation reservation, WriteRequest request, Caller caller) {
@@ -207,7 +264,8 @@ public record DocumentWrites(
                                         signer(all, bytes, table, key).orElseThrow(DocumentWrites::notReserved))))
                 .thenApply(secret -> {
                     ByteBuffer fields = ByteBuffer.wrap(bytes);
-                    byte format = fields.get();
+                    int flags = fields.get();
+                    int format = flags & ~FLAGS;
                     if (format != FORMAT && format != MARKED_FORMAT) {
                         throw notReserved();
                     }
@@ -217,12 +275,25 @@ public record DocumentWrites(
                     }
                     long micros = fields.getLong();
                     long own = fields.getLong();
-                    long tag = ByteBuffer.wrap(contentOf(request, secret, bytes))
-                            .put(Long.BYTES - MARK_BYTES, bytes, FIELD_BYTES, markBytesOf(bytes))
-                            .getLong();
+                    boolean namesItsRows = (flags & NAMES_ITS_ROWS) != 0;
+                    ByteBuffer tag = ByteBuffer.wrap(contentOf(request, secret, bytes))
+                            .put(Long.BYTES - MARK_BYTES, bytes, FIELD_BYTES, markBytesOf(bytes));
+                    long content = tag.getLong(0);
+                    if (namesItsRows) {
+                        tag.putInt(0, (int) own);
+                    }
+                    ReservationTerms terms = new ReservationTerms(
+                            (flags & ON_TIME) != 0,
+                            (flags & FOR_ROUNDS) != 0,
+                            Optional.of(new ReservationTerms.Tries(own >>> RANDOM_BITS, own, content)));
                     return new Opened(
-                            new Reservation(TableRef.of(table.name(), incarnation), key, Version.ofWrite(micros, tag)),
-                            new RequestId(own >>> RANDOM_BITS, micros, own, tag));
+                            new Reservation(
+                                    TableRef.of(table.name(), incarnation),
+                                    key,
+                                    Version.ofWrite(micros, tag.getLong()),
+                                    terms),
+                            new RequestId(own >>> RANDOM_BITS, micros, own, content),
+                            namesItsRows);
                 });
     }
 

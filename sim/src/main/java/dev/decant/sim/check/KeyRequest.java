@@ -28,7 +28,9 @@ public final class KeyRequest {
         OK,
         CONDITION_FAILED,
         NOT_FOUND,
-        NOT_HOME
+        NOT_HOME,
+        /** A plain write, whose reservation a patch or a conditional write has passed. */
+        OVERTAKEN
     }
 
     /** @param version and document are empty where the answer has none */
@@ -54,6 +56,10 @@ public final class KeyRequest {
     final long began;
     final boolean hasOwnField;
     long ended = Long.MAX_VALUE;
+
+    /** Of a plain write, a time by which its version had been chosen. */
+    long reservedBy = Long.MAX_VALUE;
+
     Told told = Told.of(Status.UNKNOWN);
     Optional<DocumentVersion> version = Optional.empty();
 
@@ -97,6 +103,11 @@ public final class KeyRequest {
         return wish.verb != Verb.PATCH && wish.condition.equals(Condition.ALWAYS);
     }
 
+    /** Its reservation has been answered. */
+    public void hearReserved(long nanos) {
+        reservedBy = nanos;
+    }
+
     /** One try has ended. */
     public void hear(Told answer, long nanos) {
         if (answer.status == Status.UNKNOWN) {
@@ -123,6 +134,7 @@ public final class KeyRequest {
     KeyRequest asOf(long nanos) {
         KeyRequest earlier = new KeyRequest(id, site, wish, began, hasOwnField);
         earlier.hearPending(pendingRoot, pendingSince);
+        earlier.hearReserved(reservedBy);
         if (ended < nanos) {
             earlier.hear(told, ended);
             earlier.others.putAll(others.headMap(nanos));

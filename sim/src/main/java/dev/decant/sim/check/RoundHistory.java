@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.rounds.Condition;
 import dev.decant.protocol.row.DocumentVersion;
+import dev.decant.protocol.row.PatchStamp;
 import dev.decant.protocol.row.Version;
 import dev.decant.sim.check.KeyRequest.Status;
 import dev.decant.sim.check.KeyRequest.Verb;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -30,6 +33,8 @@ public final class RoundHistory {
     private static final Pattern PATCH = Pattern.compile("\"p(\\d+)\":1");
     private static final Pattern OWN_FIELD = Pattern.compile("\"q(\\d+)\":1");
     private static final Pattern LAST = Pattern.compile("\"last\":(\\d+)");
+
+    private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
 
     private final String name;
     private final double clockRate;
@@ -93,6 +98,14 @@ public final class RoundHistory {
                 }
             } else if (it.told.status() == Status.NOT_HOME) {
                 require(it.isConditional(), it, "it has no condition");
+            } else if (it.told.status() == Status.OVERTAKEN) {
+                require(
+                        it.isPlain()
+                                && writesBegunBefore(it)
+                                        .anyMatch(other ->
+                                                !other.isPlain() && (other.site != it.site || other.ended > it.began)),
+                        it,
+                        "no patch or condition can have overtaken it");
             } else {
                 checkRefusal(it, before);
             }
@@ -184,6 +197,44 @@ public final class RoundHistory {
                 }
             }
         }
+    }
+
+    /**
+     * No write erases one that began 100 ms after it had been answered or reserved, in any site. It goes by the texts and the times, and
+     * so holds only with sound clocks, and from format level 7. Each site is read in the end, so each is held to its own writes.
+     */
+    void checkLaterWritesStay(IntToLongFunction untilNanos) {
+        for (KeyRequest read : all) {
+            if (read.is(Verb.GET) && read.ended < untilNanos.applyAsLong(read.site)) {
+                all.stream()
+                        .filter(it -> it.site == read.site && it.isOk() && it.ended < read.began)
+                        .filter(it -> !it.is(Verb.GET) && !it.is(Verb.BACKFILL))
+                        .forEach(write -> require(
+                                read.isOk() ? isShownOrReplaced(write, read) : mayBeDeleted(write, read),
+                                read,
+                                "an earlier write has erased %s",
+                                write));
+            }
+        }
+    }
+
+    private boolean isShownOrReplaced(KeyRequest write, KeyRequest read) {
+        return named(BASE, read).stream().anyMatch(base -> !isEarlier(base, write))
+                || named(write.hasOwnField ? OWN_FIELD : PATCH, read).contains(write);
+    }
+
+    /** A deletion hides a patch that crosses it. Both orders of the two would leave no document. */
+    private boolean mayBeDeleted(KeyRequest write, KeyRequest read) {
+        return write.is(Verb.DELETE)
+                || Stream.concat(Stream.of(write), writesBegunBefore(read))
+                        .filter(it -> it.is(Verb.DELETE) || !it.wish.ttl().isZero())
+                        .anyMatch(it -> !isEarlier(it, write)
+                                || (write.is(Verb.PATCH) && (!it.is(Verb.DELETE) || mayCross(it, write))));
+    }
+
+    private static boolean isEarlier(KeyRequest write, KeyRequest other) {
+        long chosen = write.isPlain() ? Math.min(write.ended, write.reservedBy) : write.ended;
+        return chosen < other.began - WINDOW_NANOS;
     }
 
     /** For a table that had its home before the first request, in a cluster that has retired no site. */
@@ -338,7 +389,8 @@ public final class RoundHistory {
             require(write.mayHaveWritten() && write.began <= read.ended, read, "it shows %s", write);
             // A patch gives a backfill another turn, whose time is still zero.
             require(
-                    (write.is(Verb.BACKFILL)
+                    (write.is(Verb.PATCH) && read.shown().lastingMicros() != 0 && mayCross(base.get(0), write))
+                            || (write.is(Verb.BACKFILL)
                                     && !read.shown().seen().isEmpty()
                                     && read.shown().turn().micros() == 0)
                             || bases.computeIfAbsent(write, first -> baseOf(write.version.orElse(read.shown())))
@@ -359,6 +411,14 @@ public final class RoundHistory {
                         read,
                         "its text and its version disagree on %s",
                         patch);
+            } else if (patch.is(Verb.PATCH) && patch.isOk()) {
+                // A later patch of its field has it too, whatever has become of its own.
+                boolean isSeen = hasSeen(read.shown(), patch);
+                require(
+                        patches.contains(patch) ? isSeen : !isSeen || !outlives(patch, read.shown()),
+                        read,
+                        "its text and its version disagree on %s",
+                        patch);
             }
         }
         for (KeyRequest last :
@@ -371,6 +431,29 @@ public final class RoundHistory {
                             "%s has lost a field to an earlier patch",
                             later));
         }
+    }
+
+    /** Whether no round of that site need have ordered the two: it is another site's, or plain and from before the site's first round. */
+    private boolean mayCross(KeyRequest write, KeyRequest ofRound) {
+        return write.site != ofRound.site
+                || (write.isPlain()
+                        && all.stream()
+                                .noneMatch(it ->
+                                        it.site == write.site && it.isOk() && !it.isPlain() && it.ended < write.began));
+    }
+
+    /** A patch is stamped above all that it has found. */
+    private static Map.Entry<Integer, Long> stampOf(KeyRequest patch) {
+        return Collections.max(patch.shown().seen().entrySet(), Map.Entry.comparingByValue());
+    }
+
+    private static boolean hasSeen(DocumentVersion version, KeyRequest patch) {
+        return version.seen().getOrDefault(stampOf(patch).getKey(), 0L)
+                >= stampOf(patch).getValue();
+    }
+
+    private static boolean outlives(KeyRequest patch, DocumentVersion version) {
+        return PatchStamp.outlives(stampOf(patch).getValue(), version.root());
     }
 
     private List<KeyRequest> named(Pattern pattern, KeyRequest read) {
@@ -397,12 +480,13 @@ public final class RoundHistory {
         return writesBegunBefore(it).filter(other -> mayBeNewer(other, known));
     }
 
-    /** A conditional write keeps the root that it expects. */
-    private static boolean mayBeNewer(KeyRequest write, DocumentVersion known) {
+    /** In one site, a conditional write comes before any root above the one that it expects. */
+    private boolean mayBeNewer(KeyRequest write, DocumentVersion known) {
         return write.told.status() == Status.OK
                 ? !known.covers(write.shown())
                 : write.expected()
-                        .map(it -> it.root().compareTo(known.root()) >= 0)
+                        .map(it -> it.root().compareTo(known.root()) >= 0
+                                || all.stream().anyMatch(other -> other.mayHaveWritten() && mayCross(other, write)))
                         .orElse(true);
     }
 

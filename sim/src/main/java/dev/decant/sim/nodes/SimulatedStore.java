@@ -138,6 +138,11 @@ public final class SimulatedStore extends Backend {
         founding = release;
     }
 
+    /** Likewise, as one of a release that knows that level. */
+    public void foundAtLevel(int level) {
+        founding = new Release("earlier", level);
+    }
+
     /** Before {@link #found}. The placement {@code cold} is an archive. */
     public void archiveCold() {
         hasArchive = true;

@@ -54,6 +54,7 @@ final class RoundCommands {
             case NOT_FOUND -> "not found";
             case CONDITION_FAILED -> words.word(1).equals("backfill") ? "skipped" : "refused: condition-failed";
             case NOT_HOME -> "refused: not-home";
+            case OVERTAKEN -> "refused: reservation-overtaken";
             case UNKNOWN -> told.document().isEmpty() ? "failed: outcome unknown" : "refused: " + told.document();
         };
     }

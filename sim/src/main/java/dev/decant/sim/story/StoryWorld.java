@@ -53,8 +53,11 @@ record StoryWorld(
         if (deploy.has("old-level")) {
             world.nodes().foundAtOldLevel();
         }
+        if (deploy.has("level")) {
+            world.nodes().foundAtLevel(deploy.number("level", 0));
+        }
         world.found();
-        if (deploy.has("old-level")) {
+        if (deploy.has("old-level") || deploy.has("level")) {
             world.await(new LevelHold(world.nodes().clientIn(0)).hold(OptionalLong.empty()));
         }
 

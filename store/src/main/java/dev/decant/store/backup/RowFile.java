@@ -47,14 +47,14 @@ public final class RowFile {
             this.compressor = compressor;
         }
 
-        /** Claims are left out, as they speak only of writes to the table that they were made in. */
+        /** Reservations' claims are left out, as they speak only of writes to the table that they were made in. */
         public void add(Row row) {
             weight += row.bytes() + ROW_OVERHEAD;
             if (!row.isWritten()) {
                 return;
             }
             first = first == null ? row : first;
-            block.add(row.claim() == 0 ? row : new Row(row.key(), row.micros(), row.cell()));
+            block.add(row.withOwnClaim());
             greatestMicros = Math.max(greatestMicros, row.greatestMicros());
             if (weight - weightInBlocks >= BLOCK_BYTES) {
                 endBlock();

@@ -136,7 +136,7 @@ final class Intake {
     }
 
     /**
-     * How many of these this replica surely lacks. Heads do not tell which of two amended rows with one root is ahead, so a page of
+     * How many of these this replica surely lacks. Heads do not tell which of two amended rows is ahead, so a page of
      * those is fetched.
      */
     CompletableFuture<Long> countSurelyLacking(List<Entry> lacking) {
@@ -145,8 +145,7 @@ final class Intake {
                         lacking,
                         1,
                         entry -> ownRow(entry.place()).thenAccept(own -> {
-                            if (own.filter(it -> it.isAmended() && it.version().equals(entry.head.version()))
-                                    .isPresent()) {
+                            if (own.filter(it -> mayCover(it, entry.head)).isPresent()) {
                                 amended.add(entry);
                             }
                         }))
@@ -155,6 +154,11 @@ final class Intake {
                         : links.callAgain(sender, PeerCalls.FETCH, wanted(amended))
                                 .thenCompose(fetched -> countNews(fetched, amended)))
                 .thenApply(news -> news + lacking.size() - amended.size());
+    }
+
+    private static boolean mayCover(Row own, RowHead head) {
+        int order = own.version().compareTo(head.version());
+        return order == 0 ? own.isAmended() : order > 0 && head.mayOutlive(own.version());
     }
 
     /** A row that has changed since its head was told may still be on its way. */

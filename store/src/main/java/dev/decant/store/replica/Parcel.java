@@ -1,7 +1,5 @@
 package dev.decant.store.replica;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
@@ -13,8 +11,10 @@ import dev.decant.store.port.Image;
 import dev.decant.store.port.StoreLimits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -149,8 +149,8 @@ public record Parcel(KeySpan span, List<Image> images, RowSum sum, boolean isRea
                 entries.forEach(it -> add(file, it));
                 Set<ByteBuffer> missing = new HashSet<>();
                 entries.forEach(it -> missing.add(ByteBuffer.wrap(it.key())));
-                Image image = file.finish((key, value) ->
-                        missing.remove(ByteBuffer.wrap(Disk.Entry.copyOf(key, value).key())));
+                Image image = file.finish((key, value) -> missing.remove(
+                        ByteBuffer.wrap(Disk.Entry.copyOf(key, value).key())));
                 if (!missing.isEmpty()) {
                     image.close();
                     throw ReadBack.refusal();
