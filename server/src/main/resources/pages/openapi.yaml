@@ -453,13 +453,13 @@ paths:
       tags: [Tables]
       operationId: setTableHome
       summary: Give a home to a table whose home is `any`
-      description: The table shows it once no other site decides its conditions, and that site has all that they decided. That needs every site. Of racing calls for different sites one wins, and conditions may get `503` until then. A call that lands after the table has shown a rival's home can still win, and the home then changes once more, with the same care. A table that has been given another home gets `409`.
+      description: The table shows it once no other site decides its conditions, and that site has all that they decided. That needs every site. Of racing calls for different sites one wins, and conditions may get `503` until then. A call that lands after the table has shown a rival's home can still win, and the home then changes once more, with the same care. A table that has been given another home gets `409`. With `any`, a table from before there were homes is given none at format level 7. That needs every site too, and gets `409` once a mover has begun.
       x-role: operator
       parameters:
         - {name: id, in: query, description: "With it, no other table of that name is touched.", schema: {$ref: "#/components/schemas/TableId"}}
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, required: [home], properties: {home: {type: string, description: An active site.}}}}}
+        content: {application/json: {schema: {type: object, required: [home], properties: {home: {type: string, description: "An active site, or `any`."}}}}}
       responses:
         "202": {$ref: "#/components/responses/Table"}
         4XX: {$ref: "#/components/responses/Problem"}

@@ -129,7 +129,7 @@ public final class Tables {
 
     /**
      * Gives a home to this table, which must have {@link Table#ANY_HOME}. Harmless to repeat. The table shows it once no other site
-     * decides its conditions, and that site has all that they decided.
+     * decides its conditions, and that site has all that they decided. With {@link Table#ANY_HOME}, an upgrade gives the table none.
      */
     public Call<Table> setHome(Table table, String site) {
         return transport.call(

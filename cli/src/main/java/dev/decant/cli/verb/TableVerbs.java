@@ -106,14 +106,22 @@ public final class TableVerbs {
             @Parameters(
                             index = "1",
                             paramLabel = "SITE",
-                            description = "The one site that is to take its conditional writes.")
+                            description = "The one site that is to take its conditional writes. With 'any', a table from before there were homes gets none.")
                     String site,
             @Mixin ProgressWatcher watch,
             @Mixin ChangeSession change) {
         Table table = change.client().tables().get(name).execute();
         if (change.isDryRun()) {
-            requireServing(change, site);
+            requirePossibleHome(change, site);
             requireHome(table, hasHome(table) ? site : null, ExitCode.REFUSED);
+        }
+        if (site.equals(Table.ANY_HOME)) {
+            if (change.proceedsTo("let every site go on taking conditional writes to " + name)) {
+                change.show(
+                        change.client().tables().setHome(table, site).execute(),
+                        it -> name + " keeps the home any: two sites can both win a condition.");
+            }
+            return;
         }
         if (!change.proceedsTo("have all sites but " + site + " refuse conditional writes to " + name + ", for good")) {
             return;

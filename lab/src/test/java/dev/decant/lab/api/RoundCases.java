@@ -206,7 +206,8 @@ abstract class RoundCases {
         String table = sites.create("homeless", "{'placement':'hot','shards':2,'home':'any'}");
         String path = "/v1/tables/" + table;
         send("PUT", doc(table, "k"), "{}", "If-None-Match", "*").expect(200);
-        for (String wrong : List.of("any", "", "nowhere")) {
+        api.put(path + "/home", "{'home':'any'}").expect(202);
+        for (String wrong : List.of("", "nowhere")) {
             api.put(path + "/home", "{'home':'" + wrong + "'}").expect(400, "invalid-home");
         }
 
@@ -222,6 +223,7 @@ abstract class RoundCases {
                 .send("PUT", doc(table, "k"), "{}".getBytes(UTF_8), "If-None-Match", "*")
                 .expect(412, "condition-failed");
         api.put(path + "/home", "{'home':'" + home + "'}").expect(202);
+        api.put(path + "/home", "{'home':'any'}").expect(409, "home-exists");
     }
 
     private static void vote(Documents votes) {

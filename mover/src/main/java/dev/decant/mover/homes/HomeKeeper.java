@@ -32,23 +32,31 @@ import java.util.stream.Collectors;
 
 /**
  * Finds the tables whose home needs a mover, and takes each through its {@link HomeChange}. It finds them in the index of claims, by a
- * scan of all tables after a retirement, and among the facts that this mover reads for other work.
+ * scan of all tables after a retirement or an upgrade, and among the facts that this mover reads for other work.
  */
 public final class HomeKeeper implements CatchUps {
     private static final int TABLES_AT_ONCE = 256;
+    private static final int MOST_OPEN_CLAIMS = 1024;
+
+    /** What calls for a scan of all tables. */
+    private record Occasion(List<String> retired, boolean givesFirstHomes) {
+        static final Occasion NONE = new Occasion(List.of(), false);
+    }
 
     private final Ports ports;
     private final Settings settings;
     private final MoverMembership membership;
     private final HomeChange.Setting setting;
+    private final FirstHomes firstHomes;
     private final PeriodicTask stepping;
     private final PeriodicTask scanning;
+    private final PeriodicTask giving;
     private final ConcurrencyLimiter places = new ConcurrencyLimiter(() -> TABLES_AT_ONCE);
     private final Map<String, HomeChange> due = new LinkedHashMap<>();
     private final Set<String> underWay = new HashSet<>();
 
-    /** The sites that were retired when the last scan began, unless that has failed or the movers have changed since. */
-    private List<String> scannedAfter = List.of();
+    /** That of the last scan, unless it has failed or the movers have changed since. */
+    private Occasion scannedAfter = Occasion.NONE;
 
     /** @param handshake ends once every server of this site goes by facts of the table that it has read after the call */
     public HomeKeeper(
@@ -75,14 +83,18 @@ public final class HomeKeeper implements CatchUps {
                 repairs);
         this.stepping = new PeriodicTask(ports, limits::lately, this::step);
         this.scanning = new PeriodicTask(ports, limits::lately, this::scan);
-        membership.onChange(() -> scannedAfter = List.of());
+        this.firstHomes = new FirstHomes(ports, settings, setting.claims(), membership::owns);
+        this.giving = new PeriodicTask(ports, limits::lately, this::give);
+        catalog.onLoad(firstHomes::notice);
+        membership.onChange(() -> scannedAfter = Occasion.NONE);
     }
 
     public List<PeriodicTask> routines() {
-        return List.of(stepping, scanning);
+        return List.of(stepping, scanning, giving);
     }
 
     public void notice(TableFacts facts) {
+        firstHomes.notice(facts);
         Async.detach(takeUpIfDue(facts));
     }
 
@@ -99,6 +111,16 @@ public final class HomeKeeper implements CatchUps {
                         "every replica of the table to give up a retired site's last writes, or be replaced");
             }
         });
+    }
+
+    /** Every mover of every site reads all open claims in each step, so tens of thousands must not be made at once. */
+    private CompletableFuture<Void> give() {
+        return !firstHomes.hasWaiting()
+                ? Async.done()
+                : setting.claims()
+                        .open()
+                        .thenCompose(open -> firstHomes.giveSome(
+                                Math.max(0, Math.min(TABLES_AT_ONCE, MOST_OPEN_CLAIMS - open.size()))));
     }
 
     private CompletableFuture<Void> takeUpIfDue(TableFacts facts) {
@@ -146,18 +168,19 @@ public final class HomeKeeper implements CatchUps {
     }
 
     private CompletableFuture<Void> scan() {
+        Occasion now = new Occasion(settings.retiredSites(), firstHomes.areGiven());
         // Below that level no table has a home, and nothing about one may be written.
-        if (scannedAfter.equals(settings.retiredSites()) || !ports.level().hasReached(FormatLevel.V4)) {
+        if (scannedAfter.equals(now) || !ports.level().hasReached(FormatLevel.V4)) {
             return Async.done();
         }
-        scannedAfter = settings.retiredSites();
+        scannedAfter = now;
         return MetadataReads.walk(
                         (from, limit) -> ports.metadata().read(CatalogIndexes.DIRECTORY, from, limit),
                         "",
                         settings.limits().partitionPageLines(),
                         page -> Async.forEach(page, settings.limits().catalogCalls(), row -> look(row.key()))
                                 .thenApply(looked -> scanning.isStarted()))
-                .whenComplete((walked, failure) -> scannedAfter = failure == null ? scannedAfter : List.of());
+                .whenComplete((walked, failure) -> scannedAfter = failure == null ? scannedAfter : Occasion.NONE);
     }
 
     /** A table whose facts cannot be read now is tried again by itself. */

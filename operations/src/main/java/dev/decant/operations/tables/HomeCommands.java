@@ -1,7 +1,9 @@
 package dev.decant.operations.tables;
 
 import dev.decant.mover.config.Settings;
+import dev.decant.mover.homes.FirstHomes;
 import dev.decant.mover.homes.HomeClaims;
+import dev.decant.mover.homes.KeptAny;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.TableHome;
@@ -9,14 +11,11 @@ import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Ports;
-import dev.decant.protocol.sites.SiteFacts;
 import dev.decant.protocol.support.Async;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
-/** Chooses a new table's home, and gives one to a table that has none. */
+/** Chooses a new table's home, and gives one to a table that has none, or keeps it so. */
 public final class HomeCommands {
     private static final String NEEDS_LEVEL = "giving a table a home";
 
@@ -39,6 +38,10 @@ public final class HomeCommands {
         return commandQueue.change(table.name(), facts -> {
             TableIncarnation incarnation = table.in(facts).orElseThrow(table::notFound);
             String has = facts.homeOf(incarnation).latest().site();
+            if (site.equals(TableHome.ANY)) {
+                requireHomeless(table.name(), incarnation, has);
+                return keepAny(table.name(), incarnation.number());
+            }
             if (has.equals(site) && !site.isEmpty()) {
                 return statuses.ofTable(facts);
             }
@@ -47,6 +50,25 @@ public final class HomeCommands {
                     .thenCompose(allowed -> claims.make(facts, incarnation, site))
                     .thenCompose(made -> statuses.ofTable(made));
         });
+    }
+
+    /** Another site may have given the table a home that this one has not heard of. */
+    private CompletableFuture<TableStatus> keepAny(String name, int incarnation) {
+        TableRef table = TableRef.of(name, incarnation);
+        return new KeptAny(ports)
+                .keep(name, incarnation)
+                .thenCompose(holds -> commandQueue.settle(name).thenCompose(facts -> {
+                    TableIncarnation now = table.in(facts).orElseThrow(table::notFound);
+                    requireHomeless(name, now, facts.homeOf(now).latest().site());
+                    if (!holds) {
+                        throw new RequestRefused(
+                                RequestRefused.Kind.CONFLICT,
+                                "home-exists",
+                                "it is too late to keep the home any: the format level has risen, and a mover has begun to give table "
+                                        + name + " a home");
+                    }
+                    return statuses.ofTable(facts);
+                }));
     }
 
     private static void requireHomeless(String table, TableIncarnation incarnation, String has) {
@@ -72,36 +94,31 @@ public final class HomeCommands {
                     ? CompletableFuture.completedFuture("")
                     : requireHome(ports, settings, wanted.get()).thenApply(valid -> wanted.get());
         }
-        return ports.level().check(FormatLevel.V4).thenApply(hasRisen -> {
-            List<String> serving = serving(settings);
-            Stream<String> storing = settings.placements().all().stream()
-                    .filter(it -> it.name().equals(placement))
-                    .flatMap(it -> it.sites().stream());
-            return hasRisen ? storing.filter(serving::contains).findFirst().orElse(serving.get(0)) : "";
-        });
+        return ports.level()
+                .check(FormatLevel.V4)
+                .thenApply(hasRisen -> hasRisen ? FirstHomes.defaultFor(settings, placement) : "");
+    }
+
+    /** For a creation, whether it makes the table or finds it. */
+    static CompletableFuture<Void> noteIfAny(Ports ports, String table, int incarnation, TableRequest request) {
+        return request.home().equals(Optional.of(TableHome.ANY))
+                ? new KeptAny(ports).note(table, incarnation)
+                : Async.done();
     }
 
     /** This server may not have heard yet that a new site serves, so it looks again before it refuses one. */
     private static CompletableFuture<Void> requireHome(Ports ports, Settings settings, String site) {
-        return (serving(settings).contains(site)
+        return (FirstHomes.serving(settings).contains(site)
                         ? Async.done()
                         : settings.siteRegistry().refresh())
                 .thenCompose(known -> {
-                    if (!serving(settings).contains(site)) {
+                    if (!FirstHomes.serving(settings).contains(site)) {
                         throw new RequestRefused(
                                 RequestRefused.Kind.INVALID,
                                 "invalid-home",
-                                "the home must be one of the sites " + String.join(", ", serving(settings)));
+                                "the home must be one of the sites " + String.join(", ", FirstHomes.serving(settings)));
                     }
                     return ports.level().require(FormatLevel.V4, NEEDS_LEVEL);
                 });
-    }
-
-    /** This site is always among them, or it would take no order. */
-    private static List<String> serving(Settings settings) {
-        SiteFacts known = settings.siteRegistry().facts();
-        return settings.sites().stream()
-                .filter(it -> !known.isJoining(it) && !known.leaving().contains(it))
-                .toList();
     }
 }

@@ -280,7 +280,9 @@ public final class TableCommands {
         Step first = Safeguard.CREATION_CONFIRMS_MIRRORING.holds() ? Step.MIRRORING : Step.PROMOTED;
         return HomeCommands.firstHome(ports, settings, placement, request.home())
                 .thenCompose(home -> sizer.seat(order.target().orElseThrow().withFirstHome(home), Optional.empty()))
-                .thenCompose(seated -> before.apply(rank.incarnation()).thenApply(done -> seated))
+                .thenCompose(seated -> HomeCommands.noteIfAny(ports, facts.table(), rank.incarnation(), request)
+                        .thenCompose(noted -> before.apply(rank.incarnation()))
+                        .thenApply(done -> seated))
                 .thenCompose(seated -> commandQueue.place(
                         facts,
                         order.withTarget(seated)
@@ -415,7 +417,8 @@ public final class TableCommands {
                     "table %s is there as %s/%d; move it to change that"
                             .formatted(facts.table(), has.placement(), has.shards()));
         }
-        return answers.fileFound(facts.table(), key, incarnation.number())
+        return HomeCommands.noteIfAny(ports, facts.table(), incarnation.number(), request)
+                .thenCompose(noted -> answers.fileFound(facts.table(), key, incarnation.number()))
                 .thenCompose(filed -> statuses.ofTable(facts))
                 .thenApply(it -> new Created(it, false));
     }

@@ -18,6 +18,11 @@ public interface ClusterLevel {
     /** What this process has heard, which may be some seconds late. It asks nobody. */
     FormatLevel heard();
 
+    /** The level that the cluster began with. A process that has not read any level yet may say the oldest. */
+    default FormatLevel founded() {
+        return FormatLevel.OLDEST;
+    }
+
     /** The level that this site's catalog has at some moment after this call. It asks nobody if no higher one is known. */
     CompletableFuture<FormatLevel> read();
 

@@ -55,8 +55,17 @@ public final class StoreLevel implements ClusterLevel {
 
     @Override
     public FormatLevel heard() {
-        int founded = store.charters().known().map(Charter::foundedAt).orElse(0);
+        int founded = foundedAt();
         return founded > reached.code() ? Coded.of(FormatLevel.class, founded) : reached;
+    }
+
+    @Override
+    public FormatLevel founded() {
+        return Coded.of(FormatLevel.class, FormatLevel.numberIn(foundedAt()));
+    }
+
+    private int foundedAt() {
+        return store.charters().known().map(Charter::foundedAt).orElse(0);
     }
 
     @Override
