@@ -9,9 +9,9 @@ const filled = async name => { const path = await create(name, 'hot', 4); await 
 async function history(old) {
   const [kept, moved, gone, reborn] = await Promise.all(['kept', 'moved', 'gone', 'reborn'].map(filled));
   await answer(east, 'PUT', `${kept}/docs/large`, {pad: noise(1e6)});
-  must((await answer(east, 'PUT', '/v1/placements/archive', {ring: 'hot', profile: 'cold'})).status < 300, 'no placement');
+  must((await answer(east, 'PUT', '/v1/placements/attic', {ring: 'hot', profile: 'cold'})).status < 300, 'no placement');
   const purged = await move(east, moved, {shards: 2, retain: '0s'}, 'purged', 'first');
-  const retaining = await move(east, moved, {placement: 'archive', shards: 8, retain: '1h'});
+  const retaining = await move(east, moved, {placement: 'attic', shards: 8, retain: '1h'});
   await write(moved, 'put', ['after-the-move'], () => ({n: 1}));
   const [goneHad, rebornHad] = [await contents(east, gone), await contents(east, reborn)];
   for (const path of [gone, reborn]) await answer(east, 'DELETE', `${path}?retain=1h`, undefined, {'idempotency-key': 'deletion'});

@@ -17,10 +17,10 @@ function launch(program, args, onLine = () => {}) {
 const TABLES = ['--tables=6', '--docs=100', '--largest=3000'], FILL = ['--create', '--preload'];
 
 /** Clients in these sites, whose every answer is recorded. `finish` scans the tables in each, and holds the record to the promises. */
-async function traffic(sites = cluster().sites, isUsed = () => true) {
+async function traffic(sites = cluster().sites, isUsed = () => true, options = []) {
   const servers = {...cluster(), sites, processes: cluster().processes.filter(p => p.role === 'server' && sites.includes(p.site) && isUsed(p))};
   fs.writeFileSync(`${dir}/clients.json`, JSON.stringify(servers));
-  const load = launch('./decant', ['lab', 'load', `--cluster=${dir}/clients.json`, ...TABLES, ...FILL, '--searching', '--rate=60',
+  const load = launch('./decant', ['lab', 'load', `--cluster=${dir}/clients.json`, ...TABLES, ...FILL, ...options, '--searching', '--rate=60',
     '--seconds=1500', `--until-file=${dir}/enough`, '--audit', `--windows=${dir}/windows.jsonl`, `--history=${dir}/history.bin`], line => / [1-9][\d,]* failed/.test(line) && say('clients:', line));
   await until(240, () => `no traffic: ${load.lines.at(-1)}`, () => load.lines.some(line => /^preloaded| at 60\/s/.test(line)));
   return {async finish(mayFail = 0.01) {

@@ -3,6 +3,7 @@
 // Every process of 0.6.0 restarts on this release, in turn, under checked traffic, and no request may fail. Two tables move during
 // every restart, and in every mixture. While the format level is held, one site goes back to 0.6.0 and must read all that this release has written.
 // Then the level rises, beside a paused server and mover of 0.6.0, which must be shut out when they wake.
+// The tables of 0.6.0 get a home, but for one that an operator has kept without while the level was held.
 // ORDER=mover,server,storage takes the roles in another order.
 'use strict';
 process.env.FROM_COMMIT ??= '1827d500';
@@ -82,6 +83,7 @@ probe('rolling-restart-from-0-6-0', async () => {
   promise(await within(60, async () => isShown(await shown())), `the releases are shown as ${JSON.stringify(await shown())}`);
 
   await check.useReservation();
+  decant('table', 'set-home', 'load-1', 'any', '--yes', '--url', first.url);
 
   // Only the hold keeps the level from rising now. Without it, it would take little more than a lease.
   signal(sleepers, 'SIGSTOP');
@@ -120,6 +122,9 @@ probe('rolling-restart-from-0-6-0', async () => {
   await roll(sleepers);
 
   await (await useNewTable(east, 'risen-level'))(sleeper);
+  const homeOf = async name => (await answer(west, 'GET', `/v1/tables/${name}`)).json.home;
+  for (const name of ['restless', 'load-0', 'held-level']) promise(await within(120, async () => await homeOf(name) === east.site), `${name} has got no home`);
+  same(await homeOf('load-1'), 'any', 'the home of a table that was to keep any');
   await clients.finish(0);
   for (const server of [east, west]) same(await contents(server, restless), had, `the moved table in ${server.site}`);
   await check();
