@@ -2,6 +2,8 @@ package dev.decant.mover.groups;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.Optional;
+import java.util.stream.Collectors;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.membership.MoverMembership;
@@ -48,12 +50,31 @@ import java.util.stream.Stream;
  */
 public final class DocumentExpiry {
     private static final int ROUNDS_AT_ONCE = 256;
-    private static final int SHARDS_AT_ONCE = 16;
+
+    /** In one group. A table has few of them, and asks anew for each page, so that one with much to do leaves room for the others. */
+    private static final int PAGES_AT_ONCE = 32;
+
+    private static final int PAGES_OF_A_TABLE = 4;
 
     /** Once a route's failed rounds have held their turns for so long in all, it waits for the next sweep. */
     private static final Duration MOST_WASTED = Duration.ofSeconds(1);
 
     private record Work(int site, long group) {}
+
+    /**
+     * Where a table is being swept.
+     *
+     * @param turns lets no more of its rounds wait for a room than fill one, however many groups it has
+     */
+    private record Sweeps(Set<Work> underWay, ConcurrencyLimiter turns) {}
+
+    /** One table's due shards in one group. */
+    private record Sweep(
+            Holder holder,
+            Amendments.Deadline passed,
+            ConcurrencyLimiter pages,
+            ConcurrencyLimiter turns,
+            Map<Route, Long> wasted) {}
 
     /** The groups that the expiry of a table's key needs, one in each live storage. */
     private record Route(TableRef table, List<Long> groups) {
@@ -76,7 +97,9 @@ public final class DocumentExpiry {
     /** By the most bytes of its rows. Each has about 4 MiB of them under way. */
     private final NavigableMap<Long, ConcurrencyLimiter> rooms = new TreeMap<>();
 
-    private final Set<Work> underWay = new HashSet<>();
+    private final Set<Work> asking = new HashSet<>();
+    private final Map<Work, ConcurrencyLimiter> pages = new HashMap<>();
+    private final Map<String, Sweeps> byTable = new HashMap<>();
     private final PeriodicTask counting;
     private final PeriodicTask sweeping;
     private long closed;
@@ -128,7 +151,7 @@ public final class DocumentExpiry {
                 : Async.done();
     }
 
-    /** It only begins the work, so that a group which is slow or has much to do holds up no other. */
+    /** It only begins the work, so that a group or table which is slow or has much to do holds up no other. */
     private CompletableFuture<?> sweep() {
         sweeps++;
         // A round would do it too, but at the cost of its own reservation.
@@ -140,25 +163,43 @@ public final class DocumentExpiry {
             for (int site : sitesToSeeTo(now.cluster())) {
                 for (long group : groups) {
                     Work work = new Work(site, group);
-                    if (membership.owns("expiry " + group) && underWay.add(work)) {
-                        Async.detach(reported(
-                                        Async.call(() -> sweep(group, new Amendments.Deadline(site, now.of(site)))))
-                                .thenRun(() -> underWay.remove(work)));
+                    if (membership.owns("expiry " + group) && asking.add(work)) {
+                        Async.detach(reported(Async.call(() -> sweep(work, new Amendments.Deadline(site, now.of(site)))))
+                                .thenRun(() -> asking.remove(work)));
                     }
                 }
             }
         });
     }
 
-    private CompletableFuture<?> sweep(long group, Amendments.Deadline passed) {
-        Map<Route, Long> wasted = new HashMap<>();
+    private CompletableFuture<?> sweep(Work work, Amendments.Deadline passed) {
         return store.directory()
-                .usedBy(group, settings.site())
+                .usedBy(work.group, settings.site())
                 .thenCompose(holders -> dueShards(holders, 0, passed))
-                .thenCompose(due -> Async.forEach(
-                        due.body().shards(),
-                        SHARDS_AT_ONCE,
-                        shard -> reported(expire(due.from(), shard, passed, wasted))));
+                .thenAccept(due -> due.body().shards().stream()
+                        .collect(Collectors.groupingBy(DeadlineCalls.DueShard::table, TreeMap::new, Collectors.toList()))
+                        .forEach((table, shards) -> sweepUnlessUnderWay(work, table, shards, due.from(), passed)));
+    }
+
+    private void sweepUnlessUnderWay(
+            Work work, String table, List<DeadlineCalls.DueShard> shards, Holder holder, Amendments.Deadline passed) {
+        Sweeps ofTable = byTable.computeIfAbsent(
+                table, first -> new Sweeps(new HashSet<>(), new ConcurrencyLimiter(() -> ROUNDS_AT_ONCE)));
+        if (ofTable.underWay.add(work)) {
+            Sweep sweep = new Sweep(
+                    holder,
+                    passed,
+                    pages.computeIfAbsent(work, first -> new ConcurrencyLimiter(() -> PAGES_AT_ONCE)),
+                    ofTable.turns,
+                    new HashMap<>());
+            Async.detach(reported(Async.forEach(shards, PAGES_OF_A_TABLE, shard -> reported(expire(sweep, shard))))
+                    .thenRun(() -> {
+                        ofTable.underWay.remove(work);
+                        if (ofTable.underWay.isEmpty()) {
+                            byTable.remove(table);
+                        }
+                    }));
+        }
     }
 
     private void close(long epoch) {
@@ -188,39 +229,43 @@ public final class DocumentExpiry {
                 });
     }
 
-    /** A copy that is only retained keeps its documents. If it comes back, it is given their markers. */
-    private CompletableFuture<?> expire(
-            Holder holder, DeadlineCalls.DueShard due, Amendments.Deadline passed, Map<Route, Long> wasted) {
+    private CompletableFuture<?> expire(Sweep sweep, DeadlineCalls.DueShard due) {
+        List<Expiring> next = new ArrayList<>(List.of(Expiring.first(sweep.passed.site())));
+        return Async.repeatWhile(
+                () -> sweeping.isStarted() && !next.isEmpty(),
+                () -> {
+                    Expiring from = next.remove(0);
+                    return sweep.pages.pass(() -> expirePage(sweep, due, from)).thenAccept(it -> it.ifPresent(next::add));
+                });
+    }
+
+    /** Gives where to go on. A copy that is only retained keeps its documents. If it comes back, it is given their markers. */
+    private CompletableFuture<Optional<Expiring>> expirePage(Sweep sweep, DeadlineCalls.DueShard due, Expiring from) {
         return views.hold(TableRef.named(due.table())).thenCompose(held -> {
+            if (held.view().live().stream().noneMatch(it -> it.id().equals(due.shard().storage()))) {
+                return CompletableFuture.completedFuture(Optional.empty());
+            }
             TableRef table = TableRef.of(due.table(), held.view().incarnation());
-            boolean isLive = held.view().live().stream()
-                    .anyMatch(it -> it.id().equals(due.shard().storage()));
-            List<Expiring> next = new ArrayList<>(List.of(Expiring.first(passed.site())));
-            return Async.repeatWhile(
-                    () -> isLive && sweeping.isStarted() && !next.isEmpty(),
-                    () -> call(
-                                    holder,
-                                    DeadlineCalls.KEYS,
-                                    new DeadlineCalls.AskKeys(due.shard(), next.remove(0), passed.count()))
-                            .thenCompose(page -> {
-                                Function<Key, Route> routeOf = key -> Route.of(table, held.view(), key);
-                                if (page.body().keys().isEmpty()
-                                        || page.body().keys().stream()
-                                                .anyMatch(key -> isOpen(routeOf.apply(key), wasted))) {
-                                    page.body().next().ifPresent(next::add);
-                                }
-                                return forEach(page.body(), key -> expire(routeOf.apply(key), key, passed, wasted));
-                            }));
+            Function<Key, Route> routeOf = key -> Route.of(table, held.view(), key);
+            return call(sweep.holder, DeadlineCalls.KEYS, new DeadlineCalls.AskKeys(due.shard(), from, sweep.passed.count()))
+                    .thenCompose(page -> {
+                        List<Key> keys = page.body().keys();
+                        boolean goesOn =
+                                keys.isEmpty() || keys.stream().anyMatch(key -> isOpen(routeOf.apply(key), sweep.wasted));
+                        return forEach(sweep, page.body(), key -> expire(routeOf.apply(key), key, sweep.passed, sweep.wasted))
+                                .thenApply(done -> page.body().next().filter(any -> goesOn));
+                    });
         });
     }
 
-    private CompletableFuture<Void> forEach(DeadlineCalls.DueKeys due, Function<Key, CompletableFuture<Void>> round) {
+    private CompletableFuture<Void> forEach(
+            Sweep sweep, DeadlineCalls.DueKeys due, Function<Key, CompletableFuture<Void>> round) {
         return Async.forEach(
                 IntStream.range(0, due.keys().size()).boxed().toList(),
                 ROUNDS_AT_ONCE,
-                i -> rooms.ceilingEntry(due.bytes().get(i))
+                i -> sweep.turns.pass(() -> rooms.ceilingEntry(due.bytes().get(i))
                         .getValue()
-                        .pass(() -> round.apply(due.keys().get(i))));
+                        .pass(() -> round.apply(due.keys().get(i)))));
     }
 
     private static boolean isOpen(Route route, Map<Route, Long> wasted) {
