@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 
 /**
  * One mover's care for its site's nodes. It names successors for the replicas that have to change machines, and notes when a node
- * has arrived or left. The nodes do the copying. It keeps nothing that a later run needs, and nothing goes wrong if two run at once.
+ * has arrived, left or changed its rack. The nodes do the copying. It keeps nothing that a later run needs, and nothing goes wrong if two run at once.
  */
 public final class NodeKeeper {
     private static final Duration BUSY_REST = Duration.ofMillis(400);
@@ -118,7 +118,9 @@ public final class NodeKeeper {
         lookedAt = store.loop().nanos();
         lastLook = Optional.of(survey);
         nodes = survey.nodes().size();
+        List<NodeRef> inOtherRacks = survey.inOtherRacks();
         isBusy = !next.isEmpty()
+                || !inOtherRacks.isEmpty()
                 || !onTheirWay.isEmpty()
                 || survey.nodes().stream()
                         .anyMatch(it -> survey.stageOf(it).isPassing()
@@ -141,7 +143,9 @@ public final class NodeKeeper {
                 .thenCompose(concluded -> Async.forEach(next, WRITES_AT_ONCE, it -> Async.bestEffort(name(it))))
                 .thenCompose(named -> Async.forEach(untold(survey), WRITES_AT_ONCE, this::list))
                 .thenCompose(told -> store.nodes().unlistedAmong(successorsInCatalog(survey), store.metadata()::poll))
-                .thenCompose(store.nodes()::addUnlisted);
+                .thenCompose(store.nodes()::addUnlisted)
+                .thenCompose(added -> Async.forEach(
+                        inOtherRacks, WRITES_AT_ONCE, it -> store.directory().moveToRack(it.name(), it.rack())));
     }
 
     /** The command that gave a spare the catalog may have been killed before it could list it. */

@@ -54,6 +54,18 @@ public record SiteSurvey(
                 .isPresent();
     }
 
+    /** As they describe themselves. One that names no rack keeps that with which it was added. */
+    List<NodeRef> inOtherRacks() {
+        return nodes.stream()
+                .flatMap(listed -> reportOf(listed)
+                        .map(NodeCalls.Report::node)
+                        .filter(it -> it.name().equals(listed.name())
+                                && !it.rack().isEmpty()
+                                && !it.rack().equals(listed.rack()))
+                        .stream())
+                .toList();
+    }
+
     /** It answers, and is still listed as not heard from. */
     boolean hasJustArrived(NodeRef node) {
         return stageOf(node) == Standing.Stage.EXPECTED

@@ -15,6 +15,7 @@ public final class SimulatedNode {
 
     private final SimulatedStore store;
     private final NodeRef self;
+    private String rack;
     private final int site;
     private final Drive drive;
     private Machine machine;
@@ -28,6 +29,7 @@ public final class SimulatedNode {
     SimulatedNode(SimulatedStore store, NodeRef self, int site, Drive.Watcher watcher) {
         this.store = store;
         this.self = self;
+        this.rack = self.rack();
         this.site = site;
         drive = new Drive(store, self.name(), watcher);
         boot();
@@ -169,6 +171,11 @@ public final class SimulatedNode {
         restart();
     }
 
+    /** Its next run has that in its configuration. */
+    public void configureRack(String other) {
+        rack = other;
+    }
+
     /** Starts a new run, if the last one is over. */
     public void restart() {
         if (machine.isCrashed() && !isDead) {
@@ -217,7 +224,7 @@ public final class SimulatedNode {
                         store.eventsOf(machine),
                         store.bucket().seenFrom(machine, workers),
                         workers),
-                self,
+                new NodeRef(self.name(), self.site(), self.ring(), rack, self.address()),
                 store.accessOf(self),
                 store.shape().limits());
         store.releases().started(machine, self.site(), node.level());

@@ -47,6 +47,31 @@ class MachinesTest {
     }
 
     @Test
+    void replicasSpreadOverRacksThatAreGivenLater() {
+        List<SimulatedNode> added = List.of(addNode(), addNode());
+        world.runFor(ofSeconds(60));
+        List<SimulatedNode> together = List.of(first, second, store.node("east-hot3"));
+        together.forEach(it -> it.configureRack("a"));
+        added.get(0).configureRack("b");
+        added.get(1).configureRack("c");
+        for (SimulatedNode node : Stream.concat(together.stream(), added.stream()).toList()) {
+            node.kill();
+            node.restart();
+            world.runFor(ofSeconds(10));
+        }
+        world.runFor(ofSeconds(60));
+
+        assertThat(world.await(world.nodes().clientIn(0).directory().nodes()))
+                .filteredOn(it -> it.ring().equals("hot"))
+                .extracting(NodeRef::rack)
+                .containsExactly("a", "a", "a", "b", "c");
+        together.forEach(SimulatedNode::kill);
+        IntStream.range(0, 8)
+                .forEach(it -> assertThat(store.get("east", "t", "k" + it)).contains(Integer.toString(it + 1)));
+        store.end();
+    }
+
+    @Test
     void noDrainTakesARingFromThreeRacksToTwo() {
         List<NodeRef> added = Stream.of("b", "c", "c")
                 .map(rack -> world.nodes().addNode("east", "hot", rack).self())

@@ -323,6 +323,18 @@ public final class Directory implements GroupViews {
                                 .toList());
     }
 
+    /** Holders keep the rack that their node had when they were named, so only this list may be asked for one. */
+    public CompletableFuture<Void> moveToRack(String node, String rack) {
+        return MetadataReads.line((from, limit) -> metadata.get().read(NODES, from, limit), node)
+                .thenCompose(line -> line.map(it -> {
+                            NodeRef was = Tagged.decode(NodeRef.class, it.value());
+                            NodeRef now = new NodeRef(was.name(), was.site(), was.ring(), rack, was.address());
+                            return metadata.get()
+                                    .write(NODES, List.of(new MetadataRow(node, it.stamp() + 1, Tagged.encode(now))));
+                        })
+                        .orElseGet(Async::done));
+    }
+
     CompletableFuture<Void> recordNodes(List<NodeRef> nodes) {
         return list(nodes)
                 .thenCompose(written ->
