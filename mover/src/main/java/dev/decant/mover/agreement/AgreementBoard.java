@@ -1,5 +1,7 @@
 package dev.decant.mover.agreement;
 
+import dev.decant.mover.config.EmptiedPlacements;
+import java.util.Set;
 import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.port.MetadataPartition;
@@ -161,22 +163,29 @@ public final class AgreementBoard {
         return of(() -> List.of(site), askedAt);
     }
 
-    /** The time is taken before the age, so that their difference errs on the early side. */
+    /** A removed placement is left out, as its ring may be off for good. That is read after the echoes, so they cannot be of its next life. */
     private CompletableFuture<Map<String, RepairWatermark>> of(Supplier<List<String>> from, Optional<Instant> askedAt) {
-        return echoes().thenCompose(echoes -> settings.ensureSites().thenApply(sure -> echoes))
-                .thenCompose(echoes -> {
-                    long micros = askedAt.map(it -> 1000 * it.toEpochMilli()).orElseGet(store::micros);
-                    return now().thenApply(now -> {
-                        Map<String, RepairWatermark> all = new TreeMap<>();
-                        for (Placement placement : placements()) {
-                            all.put(
-                                    placement.name(),
-                                    RepairWatermark.ofAll(flows(placement.name(), from.get())
-                                            .map(flow -> watermark(flow, echoes.apply(flow), now, micros))));
-                        }
-                        return all;
-                    });
-                });
+        return echoes().thenCompose(echoes -> new EmptiedPlacements(ports.metadata(), settings.placements())
+                .names()
+                .thenCompose(emptied -> settings.ensureSites().thenCompose(sure -> of(from, askedAt, echoes, emptied))));
+    }
+
+    /** The time is taken before the age, so that their difference errs on the early side. */
+    private CompletableFuture<Map<String, RepairWatermark>> of(
+            Supplier<List<String>> from, Optional<Instant> askedAt, Function<Flow, Echo> echoes, Set<String> emptied) {
+        long micros = askedAt.map(it -> 1000 * it.toEpochMilli()).orElseGet(store::micros);
+        return now().thenApply(now -> {
+            Map<String, RepairWatermark> all = new TreeMap<>();
+            for (Placement placement : placements()) {
+                if (!emptied.contains(placement.name())) {
+                    all.put(
+                            placement.name(),
+                            RepairWatermark.ofAll(flows(placement.name(), from.get())
+                                    .map(flow -> watermark(flow, echoes.apply(flow), now, micros))));
+                }
+            }
+            return all;
+        });
     }
 
     private RepairWatermark watermark(Flow flow, Echo echo, Moment now, long micros) {

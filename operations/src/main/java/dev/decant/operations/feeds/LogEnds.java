@@ -2,6 +2,7 @@ package dev.decant.operations.feeds;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.decant.mover.config.EmptiedPlacements;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -26,9 +27,7 @@ public final class LogEnds {
     /** Nor this one. A position in it is the closing of the group's placement that the feed is younger than. */
     private static final long CLOSINGS = Long.MIN_VALUE + 1;
 
-    private static final MetadataPartition ENDS = MetadataPartition.everywhere("log-ends");
     private static final int GROUPS_AT_ONCE = 64;
-    private static final int PAGE_LINES = 1000;
 
     /** @param last is {@code closing} if the ring did not answer, so that only younger feeds cover it */
     record End(LogVector closing, LogVector last) {
@@ -43,13 +42,13 @@ public final class LogEnds {
 
     private final MetadataStore metadata;
     private final StoreClient client;
-    private final PlacementRegistry placements;
+    private final EmptiedPlacements emptied;
     private final Barriers barriers;
 
     public LogEnds(MetadataStore metadata, StoreClient client, PlacementRegistry placements) {
         this.metadata = metadata;
         this.client = client;
-        this.placements = placements;
+        this.emptied = new EmptiedPlacements(metadata, placements);
         this.barriers = new Barriers(client.quorums(), client.limits());
     }
 
@@ -74,7 +73,7 @@ public final class LogEnds {
                 .thenApply(vectors -> vectors.stream().reduce(LogVector::raise).orElse(unknown))
                 .exceptionally(failure -> unknown)
                 .thenCompose(last -> metadata.write(
-                        ENDS,
+                        EmptiedPlacements.PARTITION,
                         List.of(new MetadataRow(
                                 Group.nameOf(group.id()) + " " + group.placement(),
                                 2 * closing + (last.equals(unknown) ? 0 : 1),
@@ -83,20 +82,14 @@ public final class LogEnds {
 
     /** By group, those that still held at this call. */
     CompletableFuture<Map<Long, End>> read() {
-        return MetadataReads.all(metadata::read, ENDS, PAGE_LINES)
-                .thenCompose(rows -> rows.isEmpty()
-                        ? completedFuture(Map.of())
-                        : placements.lookAgain().thenApply(looked -> stillClosed(rows)));
+        return emptied.rows().thenApply(LogEnds::endsIn);
     }
 
-    private Map<Long, End> stillClosed(List<MetadataRow> rows) {
+    private static Map<Long, End> endsIn(List<MetadataRow> rows) {
         Map<Long, End> ends = new TreeMap<>();
         for (MetadataRow row : rows) {
-            long closing = row.stamp() / 2;
-            if (closing == placements.closingOf(row.key().substring(row.key().indexOf(' ') + 1))) {
-                FeedPosition last = Tagged.decode(FeedPosition.class, row.value());
-                ends.put(last.group(), new End(LogVector.of(CLOSINGS, closing), last.vector()));
-            }
+            FeedPosition last = Tagged.decode(FeedPosition.class, row.value());
+            ends.put(last.group(), new End(LogVector.of(CLOSINGS, EmptiedPlacements.closingIn(row)), last.vector()));
         }
         return ends;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.Placement;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
 import dev.decant.operations.tables.TableCommands.Created;
@@ -20,6 +21,7 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.World;
 import dev.decant.sim.machine.Machine;
+import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.store.Backend;
 import dev.decant.sim.store.CallOutcome;
 import java.time.Duration;
@@ -183,6 +185,46 @@ class PlacementTest {
         pauseThroughARemoval(creation);
 
         assertThat(ask(WEST, creation).isNew()).isFalse();
+    }
+
+    @Test
+    void aRemovedRingThatIsSwitchedOffHoldsBackNoSitesTime() {
+        ask(EAST, server -> server.plans().remove("cold"));
+        switchOff("cold");
+
+        assertThat(ageOfWestsWrites()).isLessThan(Duration.ofMinutes(2));
+    }
+
+    /** A table may have raced the closing. */
+    @Test
+    void aPlacementThatIsOnlyClosedStillHoldsBackASitesTime() {
+        create(EAST, "t", "cold");
+        world.runFor(Duration.ofMinutes(1));
+        ask(EAST, server -> server.plans().placements().close("cold"));
+        switchOff("cold");
+
+        assertThat(ageOfWestsWrites()).isGreaterThanOrEqualTo(Duration.ofMinutes(5));
+    }
+
+    @Test
+    void aPlacementThatIsAddedAgainHoldsBackASitesTime() {
+        world.runFor(Duration.ofMinutes(1));
+        Placement cold = ask(EAST, server -> server.plans().remove("cold"));
+        ask(WEST, server -> server.plans().placements().add(new Placement(cold.name(), cold.cold(), false, cold.groups())));
+        switchOff("cold");
+
+        assertThat(ageOfWestsWrites()).isGreaterThanOrEqualTo(Duration.ofMinutes(5));
+    }
+
+    private void switchOff(String ring) {
+        List.of(EAST, WEST).forEach(site -> world.nodes().nodesOf(ring, site).forEach(SimulatedNode::kill));
+        world.runFor(Duration.ofMinutes(5));
+    }
+
+    private Duration ageOfWestsWrites() {
+        return ask(EAST, server -> server.repairs().agreementOf("west", Optional.empty()))
+                .age()
+                .orElse(Duration.ofDays(1));
     }
 
     private void create(int site, String table, String placement) {
