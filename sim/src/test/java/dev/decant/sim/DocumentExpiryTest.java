@@ -87,7 +87,8 @@ class DocumentExpiryTest {
 
     private void put(TableRef table, List<Key> keys, Duration ttl) {
         Documents documents = server.role().documents();
-        Amendments.Deadline deadline = world.await(server.ask(role -> role.counts().after(ttl)));
+        Amendments.Deadline deadline =
+                world.await(server.ask(role -> role.counts().after(ttl)));
         world.await(Async.forEach(
                 keys,
                 50,
@@ -98,7 +99,8 @@ class DocumentExpiryTest {
 
     private List<Key> present(TableRef table, List<Key> keys) {
         return keys.stream()
-                .filter(key -> world.await(server.role().documents().get(table, key)).isPresent())
+                .filter(key ->
+                        world.await(server.role().documents().get(table, key)).isPresent())
                 .toList();
     }
 }

@@ -106,7 +106,8 @@ public final class TableVerbs {
             @Parameters(
                             index = "1",
                             paramLabel = "SITE",
-                            description = "The one site that is to take its conditional writes. With 'any', a table from before there were homes gets none.")
+                            description =
+                                    "The one site that is to take its conditional writes. With 'any', a table from before there were homes gets none.")
                     String site,
             @Mixin ProgressWatcher watch,
             @Mixin ChangeSession change) {

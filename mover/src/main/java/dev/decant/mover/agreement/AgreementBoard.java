@@ -1,7 +1,6 @@
 package dev.decant.mover.agreement;
 
 import dev.decant.mover.config.EmptiedPlacements;
-import java.util.Set;
 import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.port.MetadataPartition;
@@ -24,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -167,7 +167,8 @@ public final class AgreementBoard {
     private CompletableFuture<Map<String, RepairWatermark>> of(Supplier<List<String>> from, Optional<Instant> askedAt) {
         return echoes().thenCompose(echoes -> new EmptiedPlacements(ports.metadata(), settings.placements())
                 .names()
-                .thenCompose(emptied -> settings.ensureSites().thenCompose(sure -> of(from, askedAt, echoes, emptied))));
+                .thenCompose(
+                        emptied -> settings.ensureSites().thenCompose(sure -> of(from, askedAt, echoes, emptied))));
     }
 
     /** The time is taken before the age, so that their difference errs on the early side. */

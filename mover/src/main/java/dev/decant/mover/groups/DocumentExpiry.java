@@ -2,8 +2,6 @@ package dev.decant.mover.groups;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.util.Optional;
-import java.util.stream.Collectors;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.membership.MoverMembership;
@@ -37,10 +35,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -164,7 +164,8 @@ public final class DocumentExpiry {
                 for (long group : groups) {
                     Work work = new Work(site, group);
                     if (membership.owns("expiry " + group) && asking.add(work)) {
-                        Async.detach(reported(Async.call(() -> sweep(work, new Amendments.Deadline(site, now.of(site)))))
+                        Async.detach(reported(
+                                        Async.call(() -> sweep(work, new Amendments.Deadline(site, now.of(site)))))
                                 .thenRun(() -> asking.remove(work)));
                     }
                 }
@@ -177,7 +178,8 @@ public final class DocumentExpiry {
                 .usedBy(work.group, settings.site())
                 .thenCompose(holders -> dueShards(holders, 0, passed))
                 .thenAccept(due -> due.body().shards().stream()
-                        .collect(Collectors.groupingBy(DeadlineCalls.DueShard::table, TreeMap::new, Collectors.toList()))
+                        .collect(
+                                Collectors.groupingBy(DeadlineCalls.DueShard::table, TreeMap::new, Collectors.toList()))
                         .forEach((table, shards) -> sweepUnlessUnderWay(work, table, shards, due.from(), passed)));
     }
 
@@ -231,28 +233,33 @@ public final class DocumentExpiry {
 
     private CompletableFuture<?> expire(Sweep sweep, DeadlineCalls.DueShard due) {
         List<Expiring> next = new ArrayList<>(List.of(Expiring.first(sweep.passed.site())));
-        return Async.repeatWhile(
-                () -> sweeping.isStarted() && !next.isEmpty(),
-                () -> {
-                    Expiring from = next.remove(0);
-                    return sweep.pages.pass(() -> expirePage(sweep, due, from)).thenAccept(it -> it.ifPresent(next::add));
-                });
+        return Async.repeatWhile(() -> sweeping.isStarted() && !next.isEmpty(), () -> {
+            Expiring from = next.remove(0);
+            return sweep.pages.pass(() -> expirePage(sweep, due, from)).thenAccept(it -> it.ifPresent(next::add));
+        });
     }
 
     /** Gives where to go on. A copy that is only retained keeps its documents. If it comes back, it is given their markers. */
     private CompletableFuture<Optional<Expiring>> expirePage(Sweep sweep, DeadlineCalls.DueShard due, Expiring from) {
         return views.hold(TableRef.named(due.table())).thenCompose(held -> {
-            if (held.view().live().stream().noneMatch(it -> it.id().equals(due.shard().storage()))) {
+            if (held.view().live().stream()
+                    .noneMatch(it -> it.id().equals(due.shard().storage()))) {
                 return CompletableFuture.completedFuture(Optional.empty());
             }
             TableRef table = TableRef.of(due.table(), held.view().incarnation());
             Function<Key, Route> routeOf = key -> Route.of(table, held.view(), key);
-            return call(sweep.holder, DeadlineCalls.KEYS, new DeadlineCalls.AskKeys(due.shard(), from, sweep.passed.count()))
+            return call(
+                            sweep.holder,
+                            DeadlineCalls.KEYS,
+                            new DeadlineCalls.AskKeys(due.shard(), from, sweep.passed.count()))
                     .thenCompose(page -> {
                         List<Key> keys = page.body().keys();
-                        boolean goesOn =
-                                keys.isEmpty() || keys.stream().anyMatch(key -> isOpen(routeOf.apply(key), sweep.wasted));
-                        return forEach(sweep, page.body(), key -> expire(routeOf.apply(key), key, sweep.passed, sweep.wasted))
+                        boolean goesOn = keys.isEmpty()
+                                || keys.stream().anyMatch(key -> isOpen(routeOf.apply(key), sweep.wasted));
+                        return forEach(
+                                        sweep,
+                                        page.body(),
+                                        key -> expire(routeOf.apply(key), key, sweep.passed, sweep.wasted))
                                 .thenApply(done -> page.body().next().filter(any -> goesOn));
                     });
         });

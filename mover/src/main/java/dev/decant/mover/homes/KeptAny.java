@@ -33,9 +33,7 @@ public record KeptAny(Ports ports) {
 
     /** True if no mover has given the table a home unasked, or ever will. */
     public CompletableFuture<Boolean> keep(String table, int incarnation) {
-        return isNeeded()
-                ? win(prefixOf(table, incarnation), KEPT, TAKEN)
-                : CompletableFuture.completedFuture(true);
+        return isNeeded() ? win(prefixOf(table, incarnation), KEPT, TAKEN) : CompletableFuture.completedFuture(true);
     }
 
     /** True if no operator has been told that the table keeps {@code any}, or ever will be. */
@@ -48,8 +46,7 @@ public record KeptAny(Ports ports) {
         return lacks(prefix, rival)
                 .thenCompose(isFree -> !isFree
                         ? CompletableFuture.completedFuture(false)
-                        : write(prefix + own)
-                                .thenCompose(written -> lacks(prefix, rival)));
+                        : write(prefix + own).thenCompose(written -> lacks(prefix, rival)));
     }
 
     /** It reads both rows, so that every site has this side's too. */

@@ -1,14 +1,10 @@
 package dev.decant.operations.feeds;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.decant.mover.config.EmptiedPlacements;
 import dev.decant.mover.config.PlacementRegistry;
-import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.support.Async;
-import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.LogVector;

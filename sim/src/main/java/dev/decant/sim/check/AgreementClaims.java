@@ -43,9 +43,12 @@ final class AgreementClaims {
         long askedAt = world.timeline().now();
         if (server.machine().isRunning() && server.role().isReady()) {
             Answers.detach(server.ask(role -> role.repairs().agreement()).thenAccept(byPlacement -> {
-                // A placement that was just added may not be shown yet, and then nothing is said of it. A removed one is no excuse.
+                // A placement that was just added may not be shown yet, and then nothing is said of it. A removed one
+                // is no excuse.
                 if (!world.backend().isFenced(server.site())
-                        && world.backend().storages().stream().allMatch(it -> byPlacement.containsKey(it.placement()) || server.role().plans().placements().closingOf(it.placement()) > 0)
+                        && world.backend().storages().stream()
+                                .allMatch(it -> byPlacement.containsKey(it.placement())
+                                        || server.role().plans().placements().closingOf(it.placement()) > 0)
                         && byPlacement.values().stream().allMatch(it -> it.age().isPresent())) {
                     byPlacement.values().stream()
                             .flatMap(it -> it.age().stream())

@@ -210,7 +210,10 @@ class PlacementTest {
     void aPlacementThatIsAddedAgainHoldsBackASitesTime() {
         world.runFor(Duration.ofMinutes(1));
         Placement cold = ask(EAST, server -> server.plans().remove("cold"));
-        ask(WEST, server -> server.plans().placements().add(new Placement(cold.name(), cold.cold(), false, cold.groups())));
+        ask(
+                WEST,
+                server ->
+                        server.plans().placements().add(new Placement(cold.name(), cold.cold(), false, cold.groups())));
         switchOff("cold");
 
         assertThat(ageOfWestsWrites()).isGreaterThanOrEqualTo(Duration.ofMinutes(5));

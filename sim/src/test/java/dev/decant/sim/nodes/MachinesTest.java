@@ -54,7 +54,8 @@ class MachinesTest {
         together.forEach(it -> it.configureRack("a"));
         added.get(0).configureRack("b");
         added.get(1).configureRack("c");
-        for (SimulatedNode node : Stream.concat(together.stream(), added.stream()).toList()) {
+        for (SimulatedNode node :
+                Stream.concat(together.stream(), added.stream()).toList()) {
             node.kill();
             node.restart();
             world.runFor(ofSeconds(10));
