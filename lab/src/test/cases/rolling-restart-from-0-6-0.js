@@ -83,7 +83,7 @@ probe('rolling-restart-from-0-6-0', async () => {
   promise(await within(60, async () => isShown(await shown())), `the releases are shown as ${JSON.stringify(await shown())}`);
 
   await check.useReservation();
-  decant('table', 'set-home', 'load-1', 'any', '--yes', '--url', first.url);
+  decant('table', 'set-home', 'load-1', 'any', '--url', first.url);
 
   // Only the hold keeps the level from rising now. Without it, it would take little more than a lease.
   signal(sleepers, 'SIGSTOP');
