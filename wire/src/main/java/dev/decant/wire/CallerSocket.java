@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The caller's end of one connection. A request is sent on it once or never, and on no other. */
 final class CallerSocket extends FramedSocket {
     private static final Duration LONGEST_TIMEOUT = Duration.ofDays(365);
+    private static final String FULL = "too much is waiting for it already";
 
     /** A sweep looks at every call, so it rests this long for each before the next. */
     private static final long REST_NANOS_A_CALL = 2_000;
@@ -68,8 +69,8 @@ final class CallerSocket extends FramedSocket {
     }
 
     void call(byte[] request, long now, Duration timeout, CompletableFuture<byte[]> answer) {
-        if (!budget.hasRoomFor(heldBytes)) {
-            throw new Unavailable("too much is waiting for it already");
+        if (!budget.makeRoomFor(this, now)) {
+            throw new Unavailable(FULL);
         }
         long deadline = now + (timeout.compareTo(LONGEST_TIMEOUT) < 0 ? timeout : LONGEST_TIMEOUT).toNanos();
         lastId++;
@@ -96,7 +97,7 @@ final class CallerSocket extends FramedSocket {
     }
 
     private void sendQueued() {
-        while (isConnected && lastSentId < lastId && channel().isWritable()) {
+        while (isConnected && hasUnsent() && channel().isWritable()) {
             OpenCall call = calls.get(++lastSentId);
             if (call != null) {
                 byte[] request = call.unsent;
@@ -104,6 +105,23 @@ final class CallerSocket extends FramedSocket {
                 hold(-SendBudget.heapOf(request));
                 send(Kind.REQUEST, call.id, request, hello.isCompressed());
             }
+        }
+    }
+
+    boolean hasUnsent() {
+        return lastSentId < lastId;
+    }
+
+    void giveUpOldestUnsent() {
+        OpenCall call = null;
+        while (call == null && hasUnsent()) {
+            call = calls.get(++lastSentId);
+        }
+        if (call != null) {
+            finish(call);
+            CompletableFuture<byte[]> answer = call.answer;
+            // Not on this stack, which is that of another call.
+            loop.execute(() -> answer.completeExceptionally(new Unavailable(FULL)));
         }
     }
 
@@ -188,7 +206,11 @@ final class CallerSocket extends FramedSocket {
 
     private void hold(int bytes) {
         heldBytes += bytes;
-        budget.add(bytes);
+        budget.add(this, bytes);
+    }
+
+    long heldBytes() {
+        return heldBytes;
     }
 
     long silentNanos(long now) {

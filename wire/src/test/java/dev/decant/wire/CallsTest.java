@@ -14,6 +14,7 @@ import dev.decant.store.port.Network.Lane;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -22,6 +23,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class CallsTest {
@@ -127,5 +130,27 @@ class CallsTest {
                 .toArray(CompletableFuture<?>[]::new);
         assertThatThrownBy(CompletableFuture.anyOf(calls)::join).hasMessageContaining("too much is waiting");
         assertThat(rig.call(small, sound, Lane.CLIENT, large, LONG).join()).hasSize(large.length);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 5})
+    void nodesThatReadNothingLeaveTheRoomToThoseThatAnswer(int deafNodes) {
+        WireNetwork small = new WireNetwork(rig.callerLoop, Rig.PLAIN, 32 << 20);
+        byte[] large = new byte[1_000_000];
+        int sound = rig.listen(request -> CompletableFuture.completedFuture(ONE));
+        for (int node = 0; node < deafNodes; node++) {
+            int deaf = rig.listen(
+                    new WireListener(rig.nodeLoop, Rig.PLAIN, request -> new CompletableFuture<>(), 8 << 20));
+            assertThat(Stream.generate(() -> rig.call(small, deaf, Lane.CLIENT, large, LONG))
+                            .limit(60)
+                            .toList())
+                    .anyMatch(CompletableFuture::isCompletedExceptionally);
+        }
+
+        List<byte[]> answers = rig.callerLoop.await(() -> Async.map(
+                Collections.nCopies(32 / (deafNodes + 2), large),
+                request -> small.call("127.0.0.1:" + sound, false, Lane.CLIENT, request, LONG)));
+
+        assertThat(answers).containsOnly(ONE);
     }
 }
