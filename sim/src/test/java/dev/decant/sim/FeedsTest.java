@@ -189,7 +189,7 @@ class FeedsTest extends FeedSite {
     void aPageWithoutRoomIsRefusedBeforeItWaitsForTheCatalogAndComesAgain() {
         Feed feed = feedOf("hot");
         put("hot", "k", 1);
-        FeedQuery query = new FeedQuery("crowded", "hot", 0, 1, 100, Duration.ZERO, bytes -> {
+        FeedQuery query = new FeedQuery("crowded", "hot", 0, 1, 100, Duration.ZERO, step -> step.get(), bytes -> {
             world.nodes()
                     .nodesOf("catalog", 0)
                     .forEach(it -> it.machine().pause(Duration.ofSeconds(2).toNanos()));

@@ -31,6 +31,12 @@ public record JvmSize(int heapMiB, int cores, boolean frugal, int cacheMiB) {
     private static final List<String> SHALLOW_INLINING =
             List.of("-XX:MaxInlineLevel=9", "-XX:FreqInlineSize=80", "-XX:InlineSmallCode=600");
 
+    /**
+     * The collector never moves an array of half a region, and gives it whole ones. In a small heap's usual regions of 1 MiB the largest
+     * documents would so take twice their size, and leave no gap for the body of a large batch. Journal 5601.
+     */
+    private static final String REGIONS_FOR_DOCUMENTS = "-XX:G1HeapRegionSize=4m";
+
     public JvmSize {
         if (heapMiB < 64 || cores < 0) {
             throw new IllegalArgumentException("a size needs heapMiB of at least 64, and no negative cores");
@@ -59,6 +65,9 @@ public record JvmSize(int heapMiB, int cores, boolean frugal, int cacheMiB) {
     List<String> optionsOfServer() {
         List<String> options = options();
         options.removeAll(SHALLOW_INLINING);
+        if (!frugal) {
+            options.add(REGIONS_FOR_DOCUMENTS);
+        }
         return options;
     }
 

@@ -11,7 +11,7 @@ import java.util.function.Function;
 
 /** Bounds the rows that one storage has given, and that wait for another's answer. A silent mirror keeps them for seconds. */
 public final class WaitingRows {
-    private static final long MOST_BYTES = 24 << 20;
+    private static final long MOST_BYTES = 16 << 20;
 
     /** Rows this small are bounded by the number of requests. */
     private static final int SMALL_BYTES = 8 << 10;

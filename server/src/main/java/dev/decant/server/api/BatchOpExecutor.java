@@ -153,22 +153,43 @@ final class BatchOpExecutor {
         bytesRead = 0;
         call.letGo();
         Map<Name, Integer> latest = new HashMap<>();
+        List<Optional<Integer>> repeated = new ArrayList<>();
         int getsLeft = gets;
-        int bytesLeft = ROUND_BYTES;
-        while (results.size() < ops.size() && latest.size() < OPS && getsLeft > 0 && bytesLeft > 0) {
-            BatchOp op = ops.get(results.size());
-            Integer before = op.problem() == null ? latest.put(Name.of(op), results.size()) : null;
+        int bytes = 0;
+        for (int end = results.size(); end < ops.size() && latest.size() < OPS && getsLeft > 0 && bytes < ROUND_BYTES; end++) {
+            BatchOp op = ops.get(end);
+            Integer before = op.problem() == null ? latest.put(Name.of(op), end) : null;
             if (before != null && !areSameGet(ops.get(before), op)) {
                 break;
             }
             getsLeft -= op.kind() == BatchOp.Kind.GET ? 1 : 0;
-            bytesLeft -= op.bytes();
+            bytes += op.bytes();
+            repeated.add(Optional.ofNullable(before));
+        }
+        return call.writing(bytes, () -> startAll(repeated)).exceptionallyCompose(this::refuseTheRest);
+    }
+
+    /** @param repeated for each op of the round, the position of the same get before it */
+    private CompletableFuture<Void> startAll(List<Optional<Integer>> repeated) {
+        for (Optional<Integer> before : repeated) {
             results.add(
-                    before == null
+                    before.isEmpty()
                             ? start(results.size(), false)
-                            : results.get(before).thenApply(this::repeat));
+                            : results.get(before.get()).thenApply(this::repeat));
         }
         return CompletableFuture.allOf(results.subList(written, results.size()).toArray(CompletableFuture[]::new));
+    }
+
+    /** No later op may overtake those of a round that was not begun. If that is the first, the batch is refused as a whole. */
+    private CompletableFuture<Void> refuseTheRest(Throwable failure) {
+        if (results.isEmpty()) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        Problem problem = call.problemOf(failure);
+        for (BatchOp op : ops.subList(results.size(), ops.size())) {
+            results.add(completedFuture(failed(op.problem() != null ? op.problem() : problem)));
+        }
+        return Async.done();
     }
 
     /** Once one get of a key is to be read again, so are all later ones. Else they could show an earlier state than it does. */

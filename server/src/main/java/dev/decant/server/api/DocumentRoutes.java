@@ -113,7 +113,7 @@ public record DocumentRoutes(
                     check(body);
                     return request.apply(body);
                 })
-                .thenCompose(checked -> write(call, key, checked));
+                .thenCompose(checked -> call.writing(body.length, () -> write(call, key, checked)));
     }
 
     private static Function<byte[], WriteRequest> requestOf(ApiCall call, Change.Kind kind) {

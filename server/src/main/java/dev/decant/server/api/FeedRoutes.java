@@ -148,6 +148,7 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets, Renderer rende
                                     segments,
                                     limit,
                                     wait,
+                                    call::readingAPage,
                                     bytes -> bytes <= UNCOUNTED_BYTES || call.tryHold(Math.toIntExact(bytes))),
                             after,
                             call::mayGoOnWaiting);

@@ -46,28 +46,30 @@ public record OpsRoutes(
         if (InputValidation.flag(call, OVERSIZE)) {
             call.require(Role.OPERATOR);
         }
-        return parser.run(call.body().length, () -> BatchOp.parseAll(call))
+        int bytes = call.body().length;
+        return parser.run(bytes, () -> BatchOp.parseAll(call))
                 .thenCompose(ops -> {
-                    requireRoom(call, ops);
+                    call.dropBody();
+                    requireRoom(call, bytes, ops);
                     return call.expectOps(ops.size()).thenApply(withinRate -> ops);
                 })
                 .thenCompose(ops -> imports.admit(
                                 call.grant().actor(),
                                 ops.stream().filter(BatchOp::isWrite).count(),
-                                call.body().length)
+                                bytes)
                         .thenCompose(admitted -> call.onRecord(
                                 restoresOf(ops), new BatchOpExecutor(loop, writes, renderer.aside(), call, ops)::run)));
     }
 
     /** The route leaves room for the longest reservations. What shorter ones do not use is no room for documents. */
-    private static void requireRoom(ApiCall call, List<BatchOp> ops) {
+    private static void requireRoom(ApiCall call, int bytes, List<BatchOp> ops) {
         int unused = ops.stream()
                 .filter(op -> op.reservation() != null)
                 .mapToInt(op -> Math.max(
                         0, DocumentWrites.MOST_CHARACTERS - op.reservation().length()))
                 .sum();
         int room = BODY_BYTES * (InputValidation.flag(call, OVERSIZE) ? 2 : 1) + BatchOp.MOST * RESERVATION_BYTES;
-        if (call.body().length + unused > room) {
+        if (bytes + unused > room) {
             throw new Problem(413, BatchOp.TOO_MANY, "send at most 16 MiB in a batch, besides its reservations");
         }
     }

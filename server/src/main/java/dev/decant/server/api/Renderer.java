@@ -15,7 +15,7 @@ public record Renderer(Aside aside) {
         return row.isAmended() && !row.shownVersion().seen().isEmpty() ? row.bytes() : 0;
     }
 
-    /** Rows that wait for the thread count as answers that wait to be read. */
+    /** Rows that wait for the thread are counted. */
     CompletableFuture<Reply> reply(ApiCall call, long bytes, Supplier<Reply> render) {
         if (bytes > Aside.ON_THE_LOOP_BYTES && !call.tryHold(Math.toIntExact(bytes))) {
             throw Problem.overloaded("reads of large patched documents");

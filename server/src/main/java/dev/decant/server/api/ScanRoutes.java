@@ -40,7 +40,7 @@ public final class ScanRoutes implements RouteGroup {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/tables/{table}/docs", Role.READER, this::scan)
+        routes.get("/v1/tables/{table}/docs", Role.READER, call -> call.readingAPage(() -> scan(call)))
                 .withQuery(
                         "limit",
                         "cursor",
@@ -167,7 +167,7 @@ public final class ScanRoutes implements RouteGroup {
                 exact && rows.stream().anyMatch(it -> !it.deadline().equals(Amendments.Deadline.NONE))
                         ? counts.saving().thenApply(Optional::of)
                         : completedFuture(Optional.empty());
-        return counted.thenCompose(saving -> renderer.reply(
+        return counted.thenCompose(saving -> renderer.replyOfHeld(
                 call,
                 rows.stream().mapToLong(Renderer::workOf).sum(),
                 () -> render(scanned, exact, cursors, next, saving)));

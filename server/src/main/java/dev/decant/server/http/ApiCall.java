@@ -20,9 +20,15 @@ public final class ApiCall {
     static final String IDEMPOTENCY_KEY = "Idempotency-Key";
     private static final Pattern QUOTED = Pattern.compile("\"(?:[^\"\\\\]++|\\\\[\"\\\\])++\"");
 
+    /** A row, and a call with its bytes for each of three replicas in both copies of a table that moves. */
+    private static final int COPIES_OF_A_WRITE = 7;
+
+    /** The rows that a page has so far, and those on their way from two copies of the table. */
+    private static final int HEAP_OF_A_PAGE = 4 << 20;
+
     private final HttpExchange exchange;
     private final @Nullable Grant grant;
-    private final byte[] body;
+    private byte[] body;
 
     ApiCall(HttpExchange exchange, @Nullable Grant grant, byte[] body) {
         this.exchange = exchange;
@@ -115,6 +121,11 @@ public final class ApiCall {
         return body;
     }
 
+    /** For a handler that has copied all that it needs of a large one. */
+    public void dropBody() {
+        body = new byte[0];
+    }
+
     /** No body at all is taken as an object with no fields. */
     public <T> T body(Class<T> type) {
         try {
@@ -133,14 +144,28 @@ public final class ApiCall {
         return exchange.caller();
     }
 
+    /** Runs a step that writes documents of so many bytes, once there is room for that. Or else it fails with a 429, and has not begun. */
+    public <T> CompletableFuture<T> writing(long bytes, Supplier<CompletableFuture<T>> step) {
+        return bytes <= RequestAdmission.SMALL_BYTES ? step.get() : inRoom(COPIES_OF_A_WRITE * bytes, step);
+    }
+
+    /** The same for a step that reads a page of documents, whose sizes nobody knows yet. */
+    public <T> CompletableFuture<T> readingAPage(Supplier<CompletableFuture<T>> step) {
+        return inRoom(HEAP_OF_A_PAGE, step);
+    }
+
+    private <T> CompletableFuture<T> inRoom(long bytes, Supplier<CompletableFuture<T>> step) {
+        return exchange.share().inRoom(bytes, () -> confirmToken().thenCompose(stillValid -> step.get()));
+    }
+
     /** Counts bytes that were read for a part of the answer until they are sent. False if there is no room. */
     public boolean tryHold(int bytes) {
-        return exchange.share().holdAnswer(bytes);
+        return exchange.share().holdRows(bytes);
     }
 
     /** What was held has been sent. */
     public void letGo() {
-        exchange.share().releaseAnswer();
+        exchange.share().releaseRows();
     }
 
     /** For a failure that is only part of the answer. It is logged as that of a whole request would be. */

@@ -1,18 +1,25 @@
 package dev.decant.server.http;
 
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Grant;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds all that requests in flight hold, so that an overload is answered with 429s and not with a dead server. */
+/**
+ * Bounds all that requests in flight hold, so that an overload is answered with 429s and not with a dead server.
+ *
+ * <p>All tokens together get three sixteenths of the heap for bodies, a quarter for work with storage, and an eighth for rows that
+ * wait to be shown. Calls for a silent node take another eighth. An answer leaves the heap when it is handed to its socket. Journal 5601.
+ */
 final class RequestAdmission {
     static final String ANSWERS = "large answers waiting to be read";
     private static final int MOST_SCANS_AND_BATCHES = 32;
 
-    /** A scan holds up to half of this while it reads, whatever the sizes of its documents. A batch holds less. */
+    /** Apart from its body and its work, each holds a thousand parsed ops, or a part of its answer. */
     private static final int HEAP_PER_SCAN = 16 << 20;
 
     /** Bodies and answers this small are bounded by the number of requests alone. */
@@ -37,6 +44,8 @@ final class RequestAdmission {
     private final ResourceBudget scansAndBatches;
     private final ResourceBudget waiting;
     private final ResourceBudget bodies;
+    private final ResourceBudget work;
+    private final ResourceBudget rows;
     private final ResourceBudget answers;
     private final ResourceBudget pages;
     private int judged;
@@ -51,6 +60,8 @@ final class RequestAdmission {
                 new ResourceBudget(loop, "scans and batches", scansAndBatches(heapBytes), LONG_WAIT, makeRoom);
         waiting = new ResourceBudget(loop, "calls that wait for a write", WAITING_CALLS, SHORT_WAIT, makeRoom);
         bodies = new ResourceBudget(loop, "large requests", bytes, LONG_WAIT, makeRoom);
+        work = new ResourceBudget(loop, "large reads and writes under way", heapBytes / 6, LONG_WAIT, full -> {});
+        rows = new ResourceBudget(loop, ANSWERS, heapBytes / 12, Duration.ZERO, makeRoom);
         answers = new ResourceBudget(loop, ANSWERS, 2 * bytes, Duration.ZERO, makeRoom);
         pages = new ResourceBudget(loop, ANSWERS, bytes / 8, Duration.ZERO, full -> {});
     }
@@ -83,6 +94,7 @@ final class RequestAdmission {
 
         private @Nullable ResourceBudget lane;
         private long bodyBytes;
+        private long rowBytes;
         private long answerBytes;
 
         /** Always the lane first and then the bytes, so that no two requests wait for each other. */
@@ -116,15 +128,28 @@ final class RequestAdmission {
             }
         }
 
+        /** The step must wait only for storage: neither for its client, nor for room for a body or for another step. */
+        <T> CompletableFuture<T> inRoom(long bytes, Supplier<CompletableFuture<T>> step) {
+            long amount = Math.min(bytes, work.size());
+            return work.take(token, amount)
+                    .thenCompose(turn -> Async.call(step).whenComplete((done, failure) -> work.giveBack(token, amount)));
+        }
+
         boolean holdAnswer(long bytes) {
             boolean fits = answerRoom.tryTake(token, bytes);
             answerBytes += fits ? bytes : 0;
             return fits;
         }
 
-        void releaseAnswer() {
-            answerRoom.giveBack(token, answerBytes);
-            answerBytes = 0;
+        boolean holdRows(long bytes) {
+            boolean fits = rows.tryTake(token, bytes);
+            rowBytes += fits ? bytes : 0;
+            return fits;
+        }
+
+        void releaseRows() {
+            rows.giveBack(token, rowBytes);
+            rowBytes = 0;
         }
 
         /** Only the work is timed: a client that sends or reads slowly says nothing about storage. */
@@ -137,7 +162,7 @@ final class RequestAdmission {
         /** All that its token holds of that room, or 0 if this request holds none. */
         long tokensPartOf(ResourceBudget room) {
             boolean holds =
-                    room == lane || (room == bodies && bodyBytes > 0) || (room == answerRoom && answerBytes > 0);
+                    room == lane || (room == bodies && bodyBytes > 0) || (room == rows && rowBytes > 0) || (room == answerRoom && answerBytes > 0);
             return holds ? room.heldBy(token) : 0;
         }
 
@@ -146,7 +171,8 @@ final class RequestAdmission {
         }
 
         void release() {
-            releaseAnswer();
+            releaseRows();
+            answerRoom.giveBack(token, answerBytes);
             bodies.giveBack(token, bodyBytes);
 
             if (lane != null) {

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
  * <p>No token can shut out another, however slowly it sends or reads. Each has a line of its own, and may hold only twice
  * what it leaves free. So one token alone gets {@code size}, a second a third of that, and all together half as much
  * again as one. Nor can many together: their lines take turns, and a token that holds nothing has room made for it.
+ * Once that has waited for a second, the others take no more, or their small takes would keep a large one out for good.
  */
 final class ResourceBudget {
     static final CompletableFuture<Void> GRANTED = CompletableFuture.completedFuture(null);
@@ -52,6 +53,7 @@ final class ResourceBudget {
     private long roomMadeAt;
     private int refusals;
     private boolean watching;
+    private boolean isOwedToANewcomer;
 
     /** @param makeRoom ends one request that holds some of this and only waits for its client, if there is one */
     ResourceBudget(ProtocolLoop loop, String what, long size, Duration patience, Consumer<ResourceBudget> makeRoom) {
@@ -83,7 +85,7 @@ final class ResourceBudget {
     boolean tryTake(String token, long amount) {
         long has = heldBy(token);
         long freeTwice = 3 * size - 2 * (taken + amount);
-        boolean fits = taken == 0 || freeTwice >= (has == 0 ? 0 : has + amount);
+        boolean fits = taken == 0 || (has == 0 ? freeTwice >= 0 : !isOwedToANewcomer && freeTwice >= has + amount);
         if (fits) {
             add(token, amount);
         } else if (has == 0 && loop.nanos() - roomMadeAt >= BETWEEN_EVICTIONS.toNanos()) {
@@ -127,6 +129,7 @@ final class ResourceBudget {
     /** A line that has been served goes to the back. */
     private void serveLines() {
         if (lines.isEmpty()) {
+            isOwedToANewcomer = false;
             return;
         }
         Map<String, Queue<Waiter>> served = new LinkedHashMap<>();
@@ -142,6 +145,9 @@ final class ResourceBudget {
         lines.keySet().removeAll(served.keySet());
         lines.putAll(served);
         lines.values().removeIf(Queue::isEmpty);
+        isOwedToANewcomer = lines.entrySet().stream()
+                .anyMatch(it -> heldBy(it.getKey()) == 0
+                        && loop.nanos() - it.getValue().element().since() > OVERLOAD_PATIENCE.toNanos());
     }
 
     private void watchLines() {

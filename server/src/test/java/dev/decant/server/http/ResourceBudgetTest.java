@@ -52,6 +52,23 @@ class ResourceBudgetTest {
         assertThat(newcomer).isCompleted();
     }
 
+    @Test
+    void smallTakesOfOtherTokensDoNotKeepALargeOneOut() {
+        ResourceBudget room = new ResourceBudget(loop, "work", 100, Duration.ofSeconds(10), full -> {});
+        assertThat(Stream.generate(() -> room.take("busy", 10)).limit(100).filter(CompletableFuture::isDone))
+                .hasSize(10);
+        CompletableFuture<Void> large = room.take("large", 100);
+
+        for (int turns = 0; turns < 30; turns++) {
+            room.giveBack("busy", 10);
+            loop.pass(Duration.ofMillis(100));
+        }
+
+        assertThat(large).isCompleted();
+        room.giveBack("large", 100);
+        assertThat(room.heldBy("busy")).isEqualTo(100);
+    }
+
     private List<CompletableFuture<Void>> take(int count) {
         return Stream.generate(() -> budget.take("token", 1)).limit(count).toList();
     }

@@ -24,7 +24,7 @@ final class Hedges {
     void watch(Poll<?> poll, boolean isTimed) {
         pastOne.countRead();
         pastBoth.countRead();
-        slow.watch(poll.quorum, () -> hedge(poll, isTimed));
+        slow.watch(poll, () -> hedge(poll, isTimed));
     }
 
     private void hedge(Poll<?> poll, boolean isTimed) {
@@ -43,7 +43,7 @@ final class Hedges {
     private void postpone(Poll<?> poll, int timesLeft) {
         List<Holder> owing = poll.owing();
         List<Long> before = owing.stream().map(this::heardCount).toList();
-        shared.troubled().watch(poll.quorum, () -> {
+        shared.troubled().watch(poll, () -> {
             boolean isAnySilent = false;
             for (int i = 0; i < owing.size(); i++) {
                 isAnySilent |= heardCount(owing.get(i)) == before.get(i);

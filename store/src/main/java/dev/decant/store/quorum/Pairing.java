@@ -61,7 +61,7 @@ final class Pairing<A> {
         SilentNodes silent = poll.shared.silent();
         List<Holder> rest = poll.unanswered();
         if (!rest.stream().allMatch(silent::has)) {
-            poll.shared.troubled().watch(poll.quorum, this::doWithoutTheRest);
+            poll.shared.troubled().watch(poll, this::doWithoutTheRest);
             poll.askRest();
             return;
         }

@@ -33,6 +33,8 @@ final class Poll<A> {
     final List<String> reasons = new ArrayList<>();
     final Retries retries;
 
+    Watches.@Nullable Watch lastWatch;
+
     private final Pairing<A> pairing = new Pairing<>(this);
     private final Ear<A> ear;
     private final Asker<A> ask;
@@ -164,7 +166,7 @@ final class Poll<A> {
                         one.voice().clockMicros(),
                         other.from().node().name(),
                         other.voice().clockMicros());
-        ear.poll = null;
+        letGo();
         quorum.complete(enough);
     }
 
@@ -178,7 +180,14 @@ final class Poll<A> {
     }
 
     private void end(Throwable failure) {
-        ear.poll = null;
+        letGo();
         quorum.completeExceptionally(failure);
+    }
+
+    private void letGo() {
+        ear.poll = null;
+        if (lastWatch != null) {
+            lastWatch.end();
+        }
     }
 }

@@ -63,7 +63,7 @@ final class Retries {
             poll.shared
                     .troubled()
                     .watch(
-                            poll.quorum,
+                            poll,
                             () -> Async.detach(
                                     poll.shared.groups().fresh(poll.group).thenAccept(this::askThoseNewIn)));
         }

@@ -69,12 +69,28 @@ class QuorumsTest implements ProtocolLoop, Network, GroupViews {
 
     @Test
     void theCallToASilentReplicaKeepsNoRowOfAWriteThatIsDone() {
-        WeakReference<byte[]> cell = writtenToTwo();
+        assertCollected(writtenToTwo());
+        assertThat(sent).singleElement().matches(it -> !it.answer.isDone());
+    }
+
+    @Test
+    void theWatchForASlowReplicaKeepsNoRowOfAReadThatIsDone() {
+        assertCollected(readFromTwo());
+        assertThat(timers).isNotEmpty();
+    }
+
+    private WeakReference<byte[]> readFromTwo() {
+        CompletableFuture<Optional<Row>> read = rows.read(STORAGE, KEY);
+        answer(0, ReplicaCalls.READ, whole(NEW), FIRST);
+        answer(1, ReplicaCalls.READ, head(NEW), FIRST);
+        return new WeakReference<>(read.join().orElseThrow().cell());
+    }
+
+    private static void assertCollected(WeakReference<byte[]> cell) {
         for (int tries = 0; tries < 20 && cell.get() != null; tries++) {
             System.gc();
         }
         assertThat(cell.get()).isNull();
-        assertThat(sent).singleElement().matches(it -> !it.answer.isDone());
     }
 
     private WeakReference<byte[]> writtenToTwo() {

@@ -1,0 +1,62 @@
+package dev.decant.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.server.access.Grant;
+import dev.decant.server.access.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RequestAdmissionTest {
+    private static final int MIB = 1 << 20;
+    private static final long HEAP = 192L * MIB;
+
+    private final ManualLoop loop = new ManualLoop();
+    private final RequestAdmission admission = new RequestAdmission(loop, HEAP, full -> {});
+    private final List<CompletableFuture<Void>> steps = new ArrayList<>();
+
+    @Test
+    void allRoomsOfAllTokensTogetherLeaveTwoFifthsOfTheHeap() {
+        long held = 0;
+        for (int request = 0; request < 1000; request++) {
+            String token = "token" + request % 20;
+            RequestAdmission.Share share = admission.new Share();
+            held += share.enter(grant(token), Route.Lane.DOCUMENT, MIB).isDone() ? MIB : 0;
+            held += share.holdRows(MIB) ? MIB : 0;
+            assertThat(work(token, MIB)).isNotDone();
+        }
+
+        assertThat(held + (long) steps.size() * MIB).isBetween(HEAP / 2, HEAP * 3 / 5);
+    }
+
+    @Test
+    void workWaitsForRoomAndIsRefusedWithoutHavingBegun() {
+        assertThat(work("shop", HEAP)).isNotDone();
+        CompletableFuture<Void> second = work("shop", HEAP);
+        CompletableFuture<Void> third = work("shop", HEAP);
+        assertThat(steps).hasSize(1);
+
+        steps.get(0).completeExceptionally(new IllegalStateException("storage failed"));
+        loop.pass(Duration.ofSeconds(11));
+
+        assertThat(steps).hasSize(2);
+        assertThat(second).isNotDone();
+        assertThat(third.handle((done, failure) -> Problem.of(failure).status())).isCompletedWithValue(429);
+    }
+
+    private CompletableFuture<Void> work(String token, long bytes) {
+        RequestAdmission.Share share = admission.new Share();
+        assertThat(share.enter(grant(token), Route.Lane.WAITING, 0)).isCompleted();
+        return share.inRoom(bytes, () -> {
+            steps.add(new CompletableFuture<>());
+            return steps.get(steps.size() - 1);
+        });
+    }
+
+    private static Grant grant(String token) {
+        return new Grant(token, Role.WRITER, "");
+    }
+}
