@@ -108,6 +108,22 @@ class ExitCodesTest {
     }
 
     @Test
+    void anImportThatIsOnlyPacedOutwaitsTheTriesOfItsClient() throws IOException {
+        Path input = Files.writeString(folder.resolve("in"), "{\"key\":\"k\",\"doc\":{}}");
+        answers("GET /v1/tables/t", "200 " + READY);
+        answers(
+                "POST /v1/batch",
+                Stream.concat(
+                                Stream.generate(() -> "429 {'code':'overloaded','detail':'busy'}")
+                                        .limit(8),
+                                Stream.of(RESERVED, "200 {'results':[{'status':200}]}"))
+                        .toArray(String[]::new));
+
+        assertThat(decant("doc import t " + input).exits(OK).err()).contains("waiting: busy");
+        assertThat(batches).hasSize(10);
+    }
+
+    @Test
     void anImportSendsAFailedOpAgainAsTheSameWriteAndFailsIfThatIsRefused() throws IOException {
         Path input = Files.writeString(folder.resolve("in"), "{\"key\":\"k\",\"doc\":{}}");
         answers("GET /v1/tables/t", "200 " + READY);

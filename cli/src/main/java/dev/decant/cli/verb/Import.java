@@ -16,6 +16,7 @@ import dev.decant.client.DecantException.Unanswered;
 import dev.decant.client.Document;
 import dev.decant.client.Op;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +39,12 @@ final class Import {
     private static final int BATCH_DOCUMENTS = 250;
     private static final int BATCH_CHARACTERS = 1 << 20;
     private static final int ATTEMPTS = 8;
+    private static final int TOO_MANY = 429;
+
+    /** A 429 only paces an import, and uses up no attempt, unless no lane has got any further for so long. */
+    private static final Duration LONGEST_STANDSTILL = Duration.ofMinutes(10);
+
+    private static final long PACED_MILLIS = 1_000;
 
     private final DecantClient client;
     private final Terminal terminal;
@@ -45,6 +52,8 @@ final class Import {
     private final DocumentCounter tally;
     private final LongAdder skipped = new LongAdder();
     private volatile boolean mayHaveWritten;
+    private volatile boolean isStopping;
+    private volatile long movedAt;
     private boolean firstStays;
 
     private record Write(Line line, Op op) {}
@@ -77,6 +86,7 @@ final class Import {
             }
             finish(lanes);
         } catch (IOException | RuntimeException failure) {
+            isStopping = true;
             for (Lane lane : lanes) {
                 if (lane.underWay
                         .handle((done, alsoFailed) -> mayTakeEffect(alsoFailed))
@@ -142,6 +152,7 @@ final class Import {
         void flush() {
             underWay.join();
             tally.keepToRate();
+            movedAt = System.nanoTime();
             underWay = send(
                     waiting.values().stream()
                             .map(line -> new Write(line, toOp.apply(line.document())))
@@ -156,12 +167,44 @@ final class Import {
         if (writes.isEmpty()) {
             return completedFuture(null);
         }
-        return client.batch(writes.stream().map(Write::op).toList()).async().thenCompose(results -> {
+        return client.batch(writes.stream().map(Write::op).toList())
+                .async()
+                .handle((results, failure) ->
+                        failure == null ? sendFailed(writes, results, attempt) : sendIfPaced(writes, failure, attempt))
+                .thenCompose(sent -> sent);
+    }
+
+    private CompletableFuture<Void> sendFailed(List<Write> writes, List<Op.Result> results, int attempt) {
+        mayHaveWritten = true;
+        boolean isPaced = mayWait() && results.stream().allMatch(it -> it.succeeded() || it.status() == TOO_MANY);
+        List<Write> again = settle(writes, results, attempt == ATTEMPTS && !isPaced);
+        if (again.isEmpty()) {
+            return completedFuture(null);
+        }
+        return isPaced ? sendAfter(PACED_MILLIS, again, attempt) : sendAfter(50L << attempt, again, attempt + 1);
+    }
+
+    /** The client has used up its own tries. One that went unanswered can land later, but only below the version of the next. */
+    private CompletableFuture<Void> sendIfPaced(List<Write> writes, Throwable failure, int attempt) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        Throwable last = cause instanceof Unanswered ? cause.getCause() : cause;
+        if (!(last instanceof Refused refused && refused.status() == TOO_MANY && mayWait())) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        if (mayTakeEffect(cause)) {
             mayHaveWritten = true;
-            List<Write> again = settle(writes, results, attempt == ATTEMPTS);
-            var later = delayedExecutor(again.isEmpty() ? 0 : 50L << attempt, MILLISECONDS);
-            return completedFuture(again).thenComposeAsync(rest -> send(rest, attempt + 1), later);
-        });
+        }
+        terminal.progress("importing", tally.total() + ", and waiting: " + refused.getMessage());
+        return sendAfter(PACED_MILLIS, writes, attempt);
+    }
+
+    private CompletableFuture<Void> sendAfter(long millis, List<Write> writes, int attempt) {
+        return completedFuture(writes)
+                .thenComposeAsync(rest -> send(rest, attempt), delayedExecutor(millis, MILLISECONDS));
+    }
+
+    private boolean mayWait() {
+        return !isStopping && System.nanoTime() - movedAt < LONGEST_STANDSTILL.toNanos();
     }
 
     /** Counts the lines that were stored, and gives those worth another try, each as the same write. */
@@ -172,9 +215,10 @@ final class Import {
             Op.Result result = results.get(i);
             Op retry = result.retry();
             if (result.succeeded()) {
+                movedAt = System.nanoTime();
                 tally.add(line.document().json());
                 skipped.add(result.skipped() ? 1 : 0);
-            } else if (!lastAttempt && retry != null && (result.status() == 429 || result.status() >= 500)) {
+            } else if (!lastAttempt && retry != null && (result.status() == TOO_MANY || result.status() >= 500)) {
                 again.add(new Write(line, retry));
             } else {
                 String why = result.detail() == null ? result.code() : result.detail();

@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** A loop whose time passes only when a test says so. Every timer is then due. */
-final class ManualLoop implements ProtocolLoop {
+public final class ManualLoop implements ProtocolLoop {
     private record Timer(long dueAt, Runnable task) {}
 
     private final List<Timer> timers = new ArrayList<>();
@@ -26,7 +26,7 @@ final class ManualLoop implements ProtocolLoop {
     }
 
     /** Unlike {@link #pass}, it runs only the timers that are due. */
-    void tick() {
+    public void tick() {
         nanos += Duration.ofMillis(1).toNanos();
         runTimers(timer -> timer.dueAt <= nanos);
     }
