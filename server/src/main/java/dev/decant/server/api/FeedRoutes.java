@@ -148,7 +148,7 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets, Renderer rende
                                     segments,
                                     limit,
                                     wait,
-                                    call::readingAPage,
+                                    call::gatheringChanges,
                                     bytes -> bytes <= UNCOUNTED_BYTES || call.tryHold(Math.toIntExact(bytes))),
                             after,
                             call::mayGoOnWaiting);

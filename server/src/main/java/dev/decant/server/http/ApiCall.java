@@ -154,6 +154,11 @@ public final class ApiCall {
         return inRoom(HEAP_OF_A_PAGE, step);
     }
 
+    /** The same for a page of a feed, which is twice as large. */
+    public <T> CompletableFuture<T> gatheringChanges(Supplier<CompletableFuture<T>> step) {
+        return inRoom(2L * HEAP_OF_A_PAGE, step);
+    }
+
     private <T> CompletableFuture<T> inRoom(long bytes, Supplier<CompletableFuture<T>> step) {
         return exchange.share().inRoom(bytes, () -> confirmToken().thenCompose(stillValid -> step.get()));
     }

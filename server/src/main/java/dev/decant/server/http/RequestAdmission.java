@@ -96,6 +96,7 @@ final class RequestAdmission {
         private long bodyBytes;
         private long rowBytes;
         private long answerBytes;
+        private boolean hasWorked;
 
         /** Always the lane first and then the bytes, so that no two requests wait for each other. */
         CompletableFuture<Void> enter(Grant grant, Route.Lane which, long length) {
@@ -128,10 +129,15 @@ final class RequestAdmission {
             }
         }
 
-        /** The step must wait only for storage: neither for its client, nor for room for a body or for another step. */
+        /**
+         * The step must wait only for storage, and neither for its client nor for more room. A request's later steps go before its
+         * token's new requests, or a large batch would wait through the whole line for each of its rounds.
+         */
         <T> CompletableFuture<T> inRoom(long bytes, Supplier<CompletableFuture<T>> step) {
             long amount = Math.min(bytes, work.size());
-            return work.take(token, amount)
+            boolean goesFirst = hasWorked;
+            hasWorked = true;
+            return work.take(token, amount, goesFirst)
                     .thenCompose(turn -> Async.call(step).whenComplete((done, failure) -> work.giveBack(token, amount)));
         }
 

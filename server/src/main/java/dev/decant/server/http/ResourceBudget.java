@@ -3,6 +3,7 @@ package dev.decant.server.http;
 import dev.decant.protocol.port.ProtocolLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -46,7 +47,7 @@ final class ResourceBudget {
     private final Map<String, Long> held = new HashMap<>();
 
     /** None is empty. */
-    private final Map<String, Queue<Waiter>> lines = new LinkedHashMap<>();
+    private final Map<String, Deque<Waiter>> lines = new LinkedHashMap<>();
 
     private long size;
     private long taken;
@@ -67,16 +68,25 @@ final class ResourceBudget {
 
     /** Fails with a 429 if its turn does not come in time. */
     CompletableFuture<Void> take(String token, long amount) {
-        if (!lines.containsKey(token) && tryTake(token, amount)) {
+        return take(token, amount, false);
+    }
+
+    /** @param goesFirst whether it passes its own token's line */
+    CompletableFuture<Void> take(String token, long amount, boolean goesFirst) {
+        if ((goesFirst || !lines.containsKey(token)) && tryTake(token, amount)) {
             return GRANTED;
         }
-        Queue<Waiter> line = lines.computeIfAbsent(token, first -> new ArrayDeque<>());
+        Deque<Waiter> line = lines.computeIfAbsent(token, first -> new ArrayDeque<>());
         if (line.size() >= LONGEST_LINE && refusals < REFUSALS_A_LOOK) {
             refusals++;
             return CompletableFuture.failedFuture(refusal());
         }
         Waiter waiter = new Waiter(amount, loop.nanos(), new CompletableFuture<>());
-        line.add(waiter);
+        if (goesFirst) {
+            line.addFirst(waiter);
+        } else {
+            line.addLast(waiter);
+        }
         watchLines();
         return waiter.turn();
     }
@@ -132,7 +142,7 @@ final class ResourceBudget {
             isOwedToANewcomer = false;
             return;
         }
-        Map<String, Queue<Waiter>> served = new LinkedHashMap<>();
+        Map<String, Deque<Waiter>> served = new LinkedHashMap<>();
         lines.forEach((token, line) -> {
             while (!line.isEmpty() && tryTake(token, line.element().amount())) {
                 CompletableFuture<Void> turn = line.remove().turn();

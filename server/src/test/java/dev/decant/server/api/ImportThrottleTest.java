@@ -54,11 +54,13 @@ class ImportThrottleTest {
     @Test
     void tokensTooManyForTheLongestWaitKeepTheirPlacesAndShareOnePace() {
         IntStream.range(0, 60).forEach(worker -> keepLoading("import" + worker % 20));
+        pass(40_000);
+        passed.clear();
 
         pass(100_000);
 
         assertThat(passed).hasSize(20).allSatisfy((token, turns) -> assertThat(turns).isBetween(4, 6));
-        assertThat(passed.values().stream().mapToInt(it -> it).sum()).isEqualTo(101);
+        assertThat(passed.values().stream().mapToInt(it -> it).sum()).isEqualTo(100);
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.decant.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
 import java.time.Duration;
@@ -45,6 +46,19 @@ class RequestAdmissionTest {
         assertThat(steps).hasSize(2);
         assertThat(second).isNotDone();
         assertThat(third.handle((done, failure) -> Problem.of(failure).status())).isCompletedWithValue(429);
+    }
+
+    @Test
+    void aBatchThatHasBegunGoesBeforeItsTokensNewRequests() {
+        RequestAdmission.Share batch = admission.new Share();
+        assertThat(batch.enter(grant("shop"), Route.Lane.MANY_DOCUMENTS, 0)).isCompleted();
+        assertThat(batch.inRoom(HEAP, Async::done)).isCompleted();
+        assertThat(List.of(work("shop", HEAP), work("shop", HEAP))).noneMatch(CompletableFuture::isDone);
+        CompletableFuture<Void> secondRound = batch.inRoom(HEAP, Async::done);
+
+        steps.get(0).complete(null);
+
+        assertThat(secondRound).isCompleted();
     }
 
     private CompletableFuture<Void> work(String token, long bytes) {
