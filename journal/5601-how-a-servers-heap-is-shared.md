@@ -22,6 +22,8 @@ Work counts 4 MiB for a scan's page, 8 for a feed's, and seven times a write's b
 - *Keeping bodies in small pieces.* That helps only the largest array. Documents of 1 MiB would still take two regions each.
 - *Larger regions.* Chosen. With three tokens, 48 more writers, documents of 1,048,500 bytes, a move, a paused node and 192 MiB, the new rooms alone were not enough: with regions of 1 MiB the server ended after 20 s, with about 105 MiB alive. With 4 MiB it lived, with at most 142 MiB in use after a full collection, though it spent half of its time collecting.
 
+A token's reads and its writes have separate lines and shares of the room for work, so that scans which wait for a dead ring hold up no write. That came after the measurements here.
+
 A room that serves whatever fits lets small takes keep a large one out for good. So once a token that holds nothing has waited a second, tokens that hold something take no more.
 
 **Cost.** The collector now copies documents. The case's load with 48 more writers, without a move, on three busy cores, one run each:

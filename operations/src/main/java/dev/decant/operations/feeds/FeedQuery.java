@@ -16,7 +16,14 @@ import java.util.function.Supplier;
  * @param room counts an answer of so many bytes until it is sent, or says that it does not fit
  */
 public record FeedQuery(
-        String reader, String scope, int segment, int segments, int limit, Duration patience, Work work, LongPredicate room) {
+        String reader,
+        String scope,
+        int segment,
+        int segments,
+        int limit,
+        Duration patience,
+        Work work,
+        LongPredicate room) {
     public interface Work {
         CompletableFuture<Void> inRoom(Supplier<CompletableFuture<Void>> step);
     }

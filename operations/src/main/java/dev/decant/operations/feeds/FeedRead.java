@@ -175,7 +175,8 @@ final class FeedRead {
                                     .toList(),
                             GROUPS_AT_ONCE,
                             this::probe)
-                    .thenCompose(probed -> parts.turns.pass(query.reader(), nanosLeft(), () -> query.work().inRoom(this::gather)));
+                    .thenCompose(probed -> parts.turns.pass(
+                            query.reader(), nanosLeft(), () -> query.work().inRoom(this::gather)));
         }
         if (nanosLeft() > 0) {
             return awaitEntries();

@@ -156,7 +156,9 @@ final class BatchOpExecutor {
         List<Optional<Integer>> repeated = new ArrayList<>();
         int getsLeft = gets;
         int bytes = 0;
-        for (int end = results.size(); end < ops.size() && latest.size() < OPS && getsLeft > 0 && bytes < ROUND_BYTES; end++) {
+        for (int end = results.size();
+                end < ops.size() && latest.size() < OPS && getsLeft > 0 && bytes < ROUND_BYTES;
+                end++) {
             BatchOp op = ops.get(end);
             Integer before = op.problem() == null ? latest.put(Name.of(op), end) : null;
             if (before != null && !areSameGet(ops.get(before), op)) {

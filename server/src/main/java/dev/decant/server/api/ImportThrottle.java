@@ -64,7 +64,10 @@ public final class ImportThrottle {
         CompletableFuture<Void> enter(String token, long cost, long now) {
             Line line = lines.computeIfAbsent(token, first -> new Line(++places));
             line.usedAt = now;
-            long ahead = paidUntil - spareNanos - now + line.waiters.stream().mapToLong(Waiter::cost).sum();
+            long ahead = paidUntil
+                    - spareNanos
+                    - now
+                    + line.waiters.stream().mapToLong(Waiter::cost).sum();
             if (line.waiters.size() == MOST_WAITING || (!line.waiters.isEmpty() && ahead > LONGEST_WAIT.toNanos())) {
                 throw refusal();
             }

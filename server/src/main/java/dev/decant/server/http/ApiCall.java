@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
+import dev.decant.server.http.RequestAdmission.Work;
 import dev.decant.server.json.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -146,21 +147,23 @@ public final class ApiCall {
 
     /** Runs a step that writes documents of so many bytes, once there is room for that. Or else it fails with a 429, and has not begun. */
     public <T> CompletableFuture<T> writing(long bytes, Supplier<CompletableFuture<T>> step) {
-        return bytes <= RequestAdmission.SMALL_BYTES ? step.get() : inRoom(COPIES_OF_A_WRITE * bytes, step);
+        return bytes <= RequestAdmission.SMALL_BYTES
+                ? step.get()
+                : inRoom(Work.WRITES, COPIES_OF_A_WRITE * bytes, step);
     }
 
     /** The same for a step that reads a page of documents, whose sizes nobody knows yet. */
     public <T> CompletableFuture<T> readingAPage(Supplier<CompletableFuture<T>> step) {
-        return inRoom(HEAP_OF_A_PAGE, step);
+        return inRoom(Work.READS, HEAP_OF_A_PAGE, step);
     }
 
     /** The same for a page of a feed, which is twice as large. */
     public <T> CompletableFuture<T> gatheringChanges(Supplier<CompletableFuture<T>> step) {
-        return inRoom(2L * HEAP_OF_A_PAGE, step);
+        return inRoom(Work.READS, 2L * HEAP_OF_A_PAGE, step);
     }
 
-    private <T> CompletableFuture<T> inRoom(long bytes, Supplier<CompletableFuture<T>> step) {
-        return exchange.share().inRoom(bytes, () -> confirmToken().thenCompose(stillValid -> step.get()));
+    private <T> CompletableFuture<T> inRoom(Work kind, long bytes, Supplier<CompletableFuture<T>> step) {
+        return exchange.share().inRoom(kind, bytes, () -> confirmToken().thenCompose(stillValid -> step.get()));
     }
 
     /** Counts bytes that were read for a part of the answer until they are sent. False if there is no room. */

@@ -38,6 +38,12 @@ final class RequestAdmission {
     private static final Duration SLOW = Duration.ofMillis(1500);
     private static final int CALLS_A_VERDICT = 64;
 
+    /** Each kind has a line and a share, as if it were a token. Scans that wait for a dead ring then hold up no write to another. */
+    enum Work {
+        READS,
+        WRITES
+    }
+
     private final ResourceBudget control;
     private final ResourceBudget listings;
     private final ResourceBudget documents;
@@ -133,12 +139,14 @@ final class RequestAdmission {
          * The step must wait only for storage, and neither for its client nor for more room. A request's later steps go before its
          * token's new requests, or a large batch would wait through the whole line for each of its rounds.
          */
-        <T> CompletableFuture<T> inRoom(long bytes, Supplier<CompletableFuture<T>> step) {
+        <T> CompletableFuture<T> inRoom(Work kind, long bytes, Supplier<CompletableFuture<T>> step) {
             long amount = Math.min(bytes, work.size());
+            String taker = kind + " of " + token;
             boolean goesFirst = hasWorked;
             hasWorked = true;
-            return work.take(token, amount, goesFirst)
-                    .thenCompose(turn -> Async.call(step).whenComplete((done, failure) -> work.giveBack(token, amount)));
+            return work.take(taker, amount, goesFirst)
+                    .thenCompose(
+                            turn -> Async.call(step).whenComplete((done, failure) -> work.giveBack(taker, amount)));
         }
 
         boolean holdAnswer(long bytes) {
@@ -167,8 +175,10 @@ final class RequestAdmission {
 
         /** All that its token holds of that room, or 0 if this request holds none. */
         long tokensPartOf(ResourceBudget room) {
-            boolean holds =
-                    room == lane || (room == bodies && bodyBytes > 0) || (room == rows && rowBytes > 0) || (room == answerRoom && answerBytes > 0);
+            boolean holds = room == lane
+                    || (room == bodies && bodyBytes > 0)
+                    || (room == rows && rowBytes > 0)
+                    || (room == answerRoom && answerBytes > 0);
             return holds ? room.heldBy(token) : 0;
         }
 

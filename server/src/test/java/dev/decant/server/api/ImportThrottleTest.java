@@ -26,9 +26,8 @@ class ImportThrottleTest {
 
     @Test
     void behindABacklogAnImportIsSpacedOutAndThenRefusedButOtherWritesAreNot() {
-        List<CompletableFuture<Long>> turns = Stream.generate(() -> millisOfTurn("import", 1_000, 0))
-                .limit(9)
-                .toList();
+        List<CompletableFuture<Long>> turns =
+                Stream.generate(() -> millisOfTurn("import", 1_000, 0)).limit(9).toList();
 
         assertThatThrownBy(() -> throttle.admit("import", 100, 0))
                 .isInstanceOfSatisfying(
@@ -59,7 +58,9 @@ class ImportThrottleTest {
 
         pass(100_000);
 
-        assertThat(passed).hasSize(20).allSatisfy((token, turns) -> assertThat(turns).isBetween(4, 6));
+        assertThat(passed)
+                .hasSize(20)
+                .allSatisfy((token, turns) -> assertThat(turns).isBetween(4, 6));
         assertThat(passed.values().stream().mapToInt(it -> it).sum()).isEqualTo(100);
     }
 

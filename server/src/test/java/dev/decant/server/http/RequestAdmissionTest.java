@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
+import dev.decant.server.http.RequestAdmission.Work;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,26 +46,41 @@ class RequestAdmissionTest {
 
         assertThat(steps).hasSize(2);
         assertThat(second).isNotDone();
-        assertThat(third.handle((done, failure) -> Problem.of(failure).status())).isCompletedWithValue(429);
+        assertThat(third.handle((done, failure) -> Problem.of(failure).status()))
+                .isCompletedWithValue(429);
     }
 
     @Test
     void aBatchThatHasBegunGoesBeforeItsTokensNewRequests() {
         RequestAdmission.Share batch = admission.new Share();
         assertThat(batch.enter(grant("shop"), Route.Lane.MANY_DOCUMENTS, 0)).isCompleted();
-        assertThat(batch.inRoom(HEAP, Async::done)).isCompleted();
+        assertThat(batch.inRoom(Work.WRITES, HEAP, Async::done)).isCompleted();
         assertThat(List.of(work("shop", HEAP), work("shop", HEAP))).noneMatch(CompletableFuture::isDone);
-        CompletableFuture<Void> secondRound = batch.inRoom(HEAP, Async::done);
+        CompletableFuture<Void> secondRound = batch.inRoom(Work.WRITES, HEAP, Async::done);
 
         steps.get(0).complete(null);
 
         assertThat(secondRound).isCompleted();
     }
 
+    @Test
+    void scansThatHangHoldUpNoWriteOfTheirToken() {
+        for (int scan = 0; scan < 100; scan++) {
+            RequestAdmission.Share share = admission.new Share();
+            assertThat(share.enter(grant("shop"), Route.Lane.WAITING, 0)).isCompleted();
+            assertThat(share.inRoom(Work.READS, 4 * MIB, CompletableFuture<Void>::new))
+                    .isNotDone();
+        }
+
+        assertThat(work("shop", 14 * MIB)).isNotDone();
+
+        assertThat(steps).hasSize(1);
+    }
+
     private CompletableFuture<Void> work(String token, long bytes) {
         RequestAdmission.Share share = admission.new Share();
         assertThat(share.enter(grant(token), Route.Lane.WAITING, 0)).isCompleted();
-        return share.inRoom(bytes, () -> {
+        return share.inRoom(Work.WRITES, bytes, () -> {
             steps.add(new CompletableFuture<>());
             return steps.get(steps.size() - 1);
         });
