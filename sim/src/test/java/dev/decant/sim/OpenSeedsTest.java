@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Seeds that show bugs of docs/known-issues.md, and are expected to fail. A change of the protocol changes what a seed plays, so one
+ * Seeds that show the README's known issues, and are expected to fail. A change of the protocol changes what a seed plays, so one
  * that passes proves no fix: pin its bug as a story first.
  */
 @Tag("slow")
