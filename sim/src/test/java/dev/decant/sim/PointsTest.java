@@ -16,6 +16,9 @@ import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.rounds.Change;
 import dev.decant.protocol.rounds.Condition;
 import dev.decant.protocol.row.Amendments.Deadline;
@@ -294,6 +297,25 @@ class PointsTest {
         cluster.site = 0;
         cluster.ask(role -> role.backups().claimAllIn("main"));
         cluster.await(() -> cluster.ids().equals(List.of(later)));
+    }
+
+    /** Release 0.7.0 recorded no chains. */
+    @Test
+    void theChainsOfAnEarlierReleasesPointsGoWithThem() {
+        Cluster cluster = new Cluster(1, "east");
+        cluster.schedule(Duration.ofDays(1));
+        cluster.point();
+        MetadataStore catalog = cluster.world.nodes().clientIn(0).metadata();
+        MetadataPartition records = MetadataPartition.inGroup("backup-chains", "b");
+        List<MetadataRow> rows = cluster.world.await(catalog.read(records, "", 10));
+        assertThat(rows).hasSize(2);
+        rows.forEach(it -> cluster.world.await(catalog.erase(records, it.key(), it.key(), it.stamp())));
+        cluster.delete("t");
+        cluster.delete("u");
+        cluster.schedule(SHORT);
+
+        cluster.await(() -> cluster.objects("").isEmpty());
+        assertThat(cluster.told).isEmpty();
     }
 
     @Test
