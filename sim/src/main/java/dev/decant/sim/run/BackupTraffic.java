@@ -1,5 +1,6 @@
 package dev.decant.sim.run;
 
+import java.util.Collections;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -268,8 +269,10 @@ final class BackupTraffic {
                         List.of());
     }
 
+    /** A keep goes by the cluster's clocks, and the end of a later point shows if those have run ahead. */
     private boolean hasOutlived(Point point) {
-        long age = Clocks.trueMicros(world.timeline()) - Objects.requireNonNull(endedMicros.get(point.id));
+        long now = Math.max(Clocks.trueMicros(world.timeline()), Collections.max(endedMicros.values()));
+        long age = now - Objects.requireNonNull(endedMicros.get(point.id));
         return age + CLOCKS_ERR_MICROS > keep.toMillis() * 1000;
     }
 
