@@ -1,6 +1,5 @@
 package dev.decant.sim.run;
 
-import java.util.Collections;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -27,6 +26,7 @@ import dev.decant.sim.machine.SeededRandom;
 import dev.decant.sim.nodes.SimulatedBucket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
