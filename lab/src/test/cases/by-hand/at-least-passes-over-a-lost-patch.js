@@ -1,7 +1,7 @@
 // A site does not store a table, and uses its host's replicas. It patches a document, and the host is lost and retired before the next
 // storing site has that patch. The guest then patches another field. From then on, a read with `atLeast` of the first patch's version gets
 // 200, with a document that lacks that patch and has nothing that overrules it.
-// Expected: such a read gives that write or one that overrules it, or else 503 not-yet or 410 version-forgotten (C1).
+// Expected: such a read gives that write or one that overrules it, or else 503 not-yet or 410 version-forgotten.
 // Cause: DocumentVersion.covers goes by each site's latest timestamp, which is right only while every patch of a site builds on its last.
 // A guest's patch at its next host does not, and Change.patched leaves no sign of that.
 // CONTROL=1: the first patch reaches the next site before the host is lost.

@@ -2,8 +2,8 @@
 // next storing site has the put, and is retired. That the put is gone is a stated limit. But the guest then acknowledges a patch with a
 // version below that of the put, which it has acknowledged and reported, and its feed goes on as if nothing had happened. A consumer that
 // keeps the greatest version, as the manual says, drops that patch and every later one, and keeps a document that the table does not have.
-// Expected: a write's version is above all that its site has acknowledged or read (D5), so the consumer ends with the table's document
-// Or else the feed gets 410 (C12), or the patch is refused.
+// Expected: a write's version is above all that its site has acknowledged or read, so the consumer ends with the table's document
+// Or else the feed gets 410, or the patch is refused.
 // Cause: Change.patched and Change.replace keep the root of whatever row the next host has. Feeds.unfinished and LostLogs.hasMissed ask
 // only whether a feed lacks entries, and not whether it has reported some that no remaining site has.
 // CONTROL=1: the put reaches the next site before the host is lost.

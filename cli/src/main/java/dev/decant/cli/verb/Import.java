@@ -18,6 +18,7 @@ import dev.decant.client.Op;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,8 @@ final class Import {
     private static final int LANES = 4;
     private static final int BATCH_DOCUMENTS = 250;
     private static final int BATCH_CHARACTERS = 1 << 20;
+    private static final List<String> NEEDS_A_NEW_RESERVATION =
+            Arrays.asList("reservation-overtaken", "reservation-expired");
     private static final int ATTEMPTS = 8;
     private static final int TOO_MANY = 429;
 
@@ -220,6 +223,9 @@ final class Import {
                 skipped.add(result.skipped() ? 1 : 0);
             } else if (!lastAttempt && retry != null && (result.status() == TOO_MANY || result.status() >= 500)) {
                 again.add(new Write(line, retry));
+            } else if (!lastAttempt && NEEDS_A_NEW_RESERVATION.contains(result.code())) {
+                // The client reserves again by itself only for an op that has no reservation yet, and a retry has one.
+                again.add(new Write(line, toOp.apply(line.document())));
             } else {
                 String why = result.detail() == null ? result.code() : result.detail();
                 throw ExitCode.FAILED.because("line " + line.number() + ": " + why);
