@@ -23,13 +23,16 @@ import dev.decant.store.format.Group;
 import dev.decant.store.transfer.Barriers;
 import dev.decant.store.transfer.Errands;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Brings a site that has been added to where it serves. Its own movers do that, and any may repeat any part.
@@ -66,6 +69,9 @@ public final class SiteJoiner {
 
     private final Set<String> covered = new HashSet<>();
     private boolean hasLeasePassed;
+
+    /** What is left to do of each barrier of the pass that is open, by its two sites. */
+    private Map<List<String>, Supplier<CompletableFuture<Void>>> catalogBarriers = new HashMap<>();
 
     public SiteJoiner(
             Ports ports,
@@ -207,15 +213,27 @@ public final class SiteJoiner {
         boolean[] hasWritten = {true};
         return Async.repeatWhile(() -> hasWritten[0], () -> {
             hasWritten[0] = false;
-            return Async.map(
-                            settings.sites(),
-                            other -> CompletableFuture.allOf(
-                                    barriers.pass(Group.CATALOG, other, settings.site()),
-                                    barriers.pass(Group.CATALOG, settings.site(), other)))
+            return exchangeCatalog()
                     .thenCompose(passed -> sites.refresh())
                     .thenCompose(known -> forEachTable(
                             TABLES_AT_ONCE, table -> catchUp(table).thenAccept(wrote -> hasWritten[0] |= wrote)));
         });
+    }
+
+    /** Under a lasting lag the barriers would seldom all pass in one try, so a try goes on where the last one failed. */
+    private CompletableFuture<Void> exchangeCatalog() {
+        return Async.map(
+                        settings.sites(),
+                        other -> CompletableFuture.allOf(
+                                passOnce(other, settings.site()), passOnce(settings.site(), other)))
+                .thenRun(() -> catalogBarriers = new HashMap<>());
+    }
+
+    private CompletableFuture<Void> passOnce(String from, String to) {
+        Map<List<String>, Supplier<CompletableFuture<Void>>> open = catalogBarriers;
+        return open.computeIfAbsent(List.of(from, to), first -> barriers.triesAt(Group.CATALOG, from, to))
+                .get()
+                .thenRun(() -> open.put(List.of(from, to), Async::done));
     }
 
     /** Says whether it had anything to write. */
