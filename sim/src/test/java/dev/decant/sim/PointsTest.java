@@ -408,7 +408,7 @@ class PointsTest {
         cluster.world.runFor(SHORT);
 
         assertThat(cluster.objects("")).isEmpty();
-        assertThat(cluster.bucket.versions()).noneMatch(it -> it.contains("/chains/"));
+        assertThat(cluster.bucket.versions()).noneMatch(it -> it.contains("/chains/") || it.contains("/points/"));
     }
 
     @ParameterizedTest
@@ -480,5 +480,19 @@ class PointsTest {
         assertThat(first.state()).isEqualTo(JobOutcome.State.FAILED);
         assertThat(first.cause()).contains("such as u");
         assertThat(cluster.restore("t")).contains("first");
+    }
+
+    @Test
+    void aBucketThatRefusesOnlyPutsDelaysAPoint() {
+        Cluster cluster = new Cluster(1, "east");
+        cluster.schedule("", Duration.ofMinutes(1), Duration.ofDays(1));
+        cluster.await(() -> !cluster.points().isEmpty());
+        cluster.bucket.refusePuts(true);
+        cluster.write("t", "second");
+        cluster.world.runFor(Duration.ofMinutes(8));
+        cluster.bucket.refusePuts(false);
+        cluster.world.runFor(Duration.ofMinutes(2));
+
+        assertThat(cluster.points()).hasSizeGreaterThan(1).noneMatch(it -> it.state() == JobOutcome.State.FAILED);
     }
 }

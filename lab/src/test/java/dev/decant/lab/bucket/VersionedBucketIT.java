@@ -59,6 +59,12 @@ class VersionedBucketIT {
             assertThat(bucket.get("a/stays", 0, 9).join()).isPresent();
             assertThat(versioning.storedUnder("ab/")).containsExactly("beside");
 
+            Stream.of("c/p/one.1", "c/p/two.1", "c/p/three.1")
+                    .forEach(it -> bucket.put(it, new byte[3]).join());
+            Stream.of("c/p/one.1", "c/p/two.1").forEach(it -> bucket.delete(it).join());
+            bucket.deleteOldVersions("c/p/one.1").join();
+            assertThat(versioning.storedUnder("c/p/")).containsOnly("two.1", "three.1");
+
             versioning.set(SUSPENDED);
             assertThat(bucket.hasOldVersions("b/").join()).isTrue();
             bucket.deleteOldVersions("b/").join();

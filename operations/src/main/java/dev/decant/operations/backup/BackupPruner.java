@@ -172,8 +172,14 @@ final class BackupPruner {
                         .thenCompose(deleted -> bench.board().forget(outlived.point())));
     }
 
+    /** SeaweedFS cuts a listing short behind a thousand markers. A bucket that locks old versions must not keep the point's chains. */
     private CompletableFuture<Void> deleteManifestsOf(PruningPlan.Outlived outlived) {
-        return Async.forEach(outlived.manifests(), 1, shelf.bucket()::delete);
+        return Async.forEach(
+                outlived.manifests(),
+                1,
+                name -> shelf.bucket()
+                        .delete(name)
+                        .thenCompose(deleted -> Async.bestEffort(shelf.bucket().deleteOldVersions(name))));
     }
 
     /** A point that stays for some tables gets a manifest of only those, so that it shows no table whose rows have gone. */

@@ -67,6 +67,10 @@ record BackupShelf(Bucket bucket, Buckets.Compressor compressor) {
         return "backups/" + backup + "/points/";
     }
 
+    static String probeOf(String backup) {
+        return "backups/" + backup + "/probe.";
+    }
+
     static String chainsOf(String backup, long cluster) {
         return "backups/" + backup + "/chains/" + HEX.toHexDigits(cluster) + "/";
     }

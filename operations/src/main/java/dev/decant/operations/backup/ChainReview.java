@@ -21,7 +21,7 @@ final class ChainReview {
     private static final int FILES_AT_ONCE = 8;
     private static final int LEAST_STRIKES = 8;
     private static final Duration LEAST_FAILING = Duration.ofMinutes(1);
-    private static final ChainManifest PROBE =
+    static final ChainManifest PROBE =
             new ChainManifest(List.of(), ChainManifest.Size.NOTHING, ChainManifest.Size.NOTHING);
 
     private final JobRun run;

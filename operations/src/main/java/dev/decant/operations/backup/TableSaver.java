@@ -108,15 +108,14 @@ final class TableSaver {
                 .thenCompose(saved -> leftOutFor.isPresent() ? failedFuture(leftOutFor.get()) : completedFuture(saved));
     }
 
-    /** Only while the bucket answers. In its outage, the point could not end anyway. */
+    /** Only while the bucket takes puts. In its outage, the point could not end anyway. */
     private CompletableFuture<Optional<ChainHead>> leaveOutIfOverdue(Throwable failure) {
         if (!(Async.cause(failure) instanceof Unavailable cause)
                 || !common.isOverdue.test(Duration.ofNanos(bench.ports().loop().nanos() - advancedAt))) {
             return failedFuture(failure);
         }
         return bench.shelf(point.bucket())
-                .bucket()
-                .get(BackupShelf.pointsOf(point.subject()) + "none", 0, 1)
+                .put(BackupShelf.probeOf(point.subject()), ChainReview.PROBE)
                 .handle((answered, outage) -> {
                     if (outage != null) {
                         advancedAt = bench.ports().loop().nanos();

@@ -65,6 +65,7 @@ public final class SimulatedBucket {
     private boolean isDown;
     private int largestFetch = Integer.MAX_VALUE;
     private long puts;
+    private boolean refusesPuts;
     private boolean refusesDeletes;
 
     /** The deleted objects of which it keeps a version. */
@@ -178,6 +179,10 @@ public final class SimulatedBucket {
         CompletableFuture<Runnable> landing = new CompletableFuture<>();
         heldBack = landing;
         return () -> Objects.requireNonNull(landing.getNow(null)).run();
+    }
+
+    public void refusePuts(boolean refuses) {
+        refusesPuts = refuses;
     }
 
     public void refuseDeletes(boolean refuses) {
@@ -337,6 +342,9 @@ public final class SimulatedBucket {
 
         @Override
         public CompletableFuture<Void> put(String name, byte[] bytes) {
+            if (refusesPuts) {
+                return forbidden(name);
+            }
             if (heldBack != null && ArchiveNames.hasRows(name) && heldBack.complete(() -> plant(name, bytes))) {
                 return CompletableFuture.failedFuture(refusal("it answers 504", name));
             }

@@ -61,6 +61,6 @@ public interface Bucket {
     /** Whether there is an old version anywhere under the folder, also one from a versioning that has ended. Fails if it cannot tell. */
     CompletableFuture<Boolean> hasOldVersions(String folder);
 
-    /** Those under the folder. Its objects stay as they are. */
+    /** Those under the folder, or of the object if it is a name. Present objects stay as they are. */
     CompletableFuture<Void> deleteOldVersions(String folder);
 }
