@@ -86,9 +86,10 @@ public record TableRestore(TableIncarnation table, List<Fact.OfRestore> facts) {
         return detailOf(Phase.FAILED).filter(cause -> !isWholeIn(site));
     }
 
-    /** Whether deletions may be missing that came before its point, so that an absent key need not be a new one. */
+    /** Whether deletions may be missing that came before its point, so that an absent key need not be a new one. A client brings none. */
     public boolean lacksMarkers() {
-        return detailOf(Phase.LACKS_MARKERS).isPresent();
+        return detailOf(Phase.LACKS_MARKERS).isPresent()
+                || source().filter(TableRestore::isOfClient).isPresent();
     }
 
     /** The greatest timestamp at which a revert has begun, or 0. Every later write leaves a greater one in its row. */

@@ -129,6 +129,6 @@ public final class Backfills {
         return new RequestRefused(
                 RequestRefused.Kind.GONE,
                 "deletions-collected",
-                "this table has begun to collect, or the one that it was restored from may have collected deletions, so a backfill could bring a deleted document back: backfill a new table");
+                "this table has begun to collect, or was restored from a folder or from a table that may have collected deletions, so a backfill could bring a deleted document back: backfill a new table");
     }
 }
