@@ -1142,3 +1142,106 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [4760](4760-the-rig-at-the-release.md) The rig at the release.
 - [4770](4770-the-figures-on-one-machine.md) The figures on one machine.
 - [4780](4780-the-last-check-of-0-7-0.md) The last check of 0.7.0.
+
+## Release 0.8.0
+
+- [5000](5000-a-cut-answer-passed-for-a-damaged-object.md) A cut answer passed for a damaged object.
+- [5001](5001-a-part-of-a-listing-passed-for-all.md) A part of a listing passed for all of it, and a long one never ended.
+- [5002](5002-a-label-tells-the-right-bucket.md) A label tells the right bucket.
+- [5003](5003-a-bucket-was-not-taken-as-written.md) A topology's bucket was not taken as it was written.
+- [5004](5004-only-the-original-knows-the-claim.md) Only the original cluster knows the claim.
+- [5005](5005-an-upload-landed-after-erased.md) An upload landed after `erased`.
+- [5100](5100-the-catalog-says-which-points-and-chains-exist.md) The catalog says which points and chains exist.
+- [5101](5101-a-time-meant-a-strangers-point.md) A time meant a stranger's point.
+- [5102](5102-a-long-deleted-tables-point-was-not-found.md) A long deleted table's point was not found.
+- [5103](5103-a-short-listing-deleted-backups.md) A short listing deleted backups.
+- [5104](5104-a-retired-site-or-a-copy-pruned-an-open-point.md) A retired site or a copy pruned an open point.
+- [5105](5105-a-pruning-went-on-after-its-schedule-had-ended.md) A pruning went on after its schedule had ended.
+- [5106](5106-erased-documents-stayed-in-a-kept-point.md) Erased documents stayed in a kept point.
+- [5107](5107-a-refused-pruning-was-never-told.md) A refused pruning was never told.
+- [5108](5108-changing-the-interval-deleted-points.md) Changing the interval deleted points.
+- [5109](5109-late-tries-undid-schedules-policies-pins-and-holds.md) Late tries undid schedules, policies, pins and holds.
+- [5110](5110-new-points-rested-on-a-bad-object.md) New points rested on a bad object.
+- [5111](5111-one-unreadable-table-delayed-every-point.md) One unreadable table delayed every point.
+- [5112](5112-a-chain-kept-rows-that-its-shard-had-lost.md) A chain kept rows that its shard had lost.
+- [5113](5113-the-simulator-excused-early-pruning.md) The simulator excused early pruning.
+- [5114](5114-sides-that-retired-each-other-pruned-shared-points.md) Sides that had retired each other pruned shared points.
+- [5200](5200-a-revert-claims-its-table-in-every-site.md) A revert claims its table in every site.
+- [5201](5201-a-revert-missed-writes-on-their-way.md) A revert missed writes that were on their way.
+- [5202](5202-a-revert-overruled-other-sites.md) A revert overruled other sites' later writes.
+- [5203](5203-a-revert-of-large-documents-ended-every-mover.md) A revert of large documents ended every mover.
+- [5204](5204-restores-from-a-large-point-ended-the-movers.md) Restores from a large point ended the movers.
+- [5205](5205-asking-after-restoring-tables-ended-a-server.md) Asking after restoring tables ended a server.
+- [5206](5206-a-restore-lost-rows-with-its-host.md) A restore lost rows with its host.
+- [5207](5207-a-folders-restore-served-false-404s.md) A folder's restore served false 404s.
+- [5208](5208-a-backfill-revived-erased-documents.md) A backfill revived erased documents in a restored table.
+- [5209](5209-a-stuck-revert-or-check-could-not-be-ended.md) A stuck revert or check could not be ended.
+- [5210](5210-a-restore-did-not-say-which-point-it-took.md) A restore did not say which point it took.
+- [5211](5211-repeats-of-a-restore-were-mistaken.md) Repeats of a restore were mistaken, both ways.
+- [5212](5212-a-revert-counted-only-its-last-run.md) A revert counted only its last run.
+- [5213](5213-restores-in-a-cut-held-up-the-others.md) Restores that waited for a cut held up the others.
+- [5300](5300-only-a-reading-proves-an-archive.md) Only a reading proves an archive, and a bad object is filled again.
+- [5301](5301-a-purge-took-the-last-whole-copy.md) A purge took the last whole copy.
+- [5302](5302-an-outage-used-up-a-deleted-archives-retention.md) An outage used up a deleted archive's retention.
+- [5303](5303-a-repair-was-done-beside-a-lost-object.md) A repair was done beside a lost object.
+- [5304](5304-a-silent-bucket-kept-a-hot-table-down.md) A silent bucket kept a hot table down.
+- [5305](5305-a-rollback-waited-for-the-bucket.md) A rollback waited for the bucket.
+- [5306](5306-large-archived-documents-ended-nodes.md) Large archived documents ended nodes.
+- [5307](5307-a-node-outlived-its-lack-of-memory.md) A node outlived its lack of memory.
+- [5308](5308-a-feed-loaded-large-rows-of-an-archive.md) A feed loaded large rows of an archive.
+- [5309](5309-mending-an-object-lost-other-tables-writes.md) Mending an object lost other tables' writes.
+- [5310](5310-a-page-of-heads-fetched-a-thousand-documents.md) A page of heads fetched a thousand documents.
+- [5311](5311-a-lost-object-failed-other-objects-keys.md) A lost object failed other objects' keys.
+- [5312](5312-a-slow-bucket-never-took-a-table.md) A slow bucket never took a table.
+- [5313](5313-no-unasked-cancel-for-a-table-that-is-only-written.md) No unasked cancel for a table that is only written.
+- [5314](5314-a-move-that-waited-for-an-object-held-up-others.md) A move that waited for an object held up others.
+- [5315](5315-a-folder-in-aside-waited-for-a-lost-object.md) A folder in `aside/` waited for a lost object.
+- [5400](5400-an-earlier-write-never-erases-a-later-one.md) An earlier write never erases a later one.
+- [5401](5401-a-given-up-put-erased-later-writes.md) A given-up put erased later writes.
+- [5402](5402-an-early-put-erased-the-homes-writes.md) An early put erased the home's later writes.
+- [5403](5403-a-window-for-rounds.md) A window for rounds.
+- [5404](5404-a-creation-replaced-a-backfill.md) A creation replaced a document that had just been read.
+- [5405](5405-one-reservation-took-two-writes.md) One reservation took two writes.
+- [5406](5406-a-repeated-batch-got-its-own-write.md) A repeated batch got its own write.
+- [5407](5407-crossing-patches-grew-a-row-for-ever.md) Crossing patches grew a row for ever.
+- [5408](5408-a-fill-lost-a-deadline.md) A fill lost a document's deadline.
+- [5500](5500-a-request-crossed-a-stopping-servers-close.md) A request crossed a stopping server's close.
+- [5501](5501-forked-python-workers-swapped-answers.md) Forked Python workers read each other's answers.
+- [5502](5502-one-document-stopped-a-feed.md) One valid document stopped a client's feed for good.
+- [5503](5503-typescript-updates-changed-numbers.md) A TypeScript update changed numbers that it had not touched.
+- [5504](5504-clients-dropped-values-and-options.md) Clients dropped values and options in silence.
+- [5505](5505-python-took-a-cut-head-for-an-answer.md) Python took an answer that was cut in its headers for whole.
+- [5506](5506-new-clients-could-not-write-during-an-upgrade.md) Python and TypeScript could not write through a server of 0.6.0.
+- [5507](5507-a-proxy-tidied-one-key-into-another.md) A proxy tidied one key into another.
+- [5508](5508-nginx-counted-every-server-out.md) The shipped nginx counted every server out.
+- [5509](5509-a-site-left-out-of-a-topology-lost-its-writes.md) A site that was left out of a topology lost its writes.
+- [5510](5510-a-successor-decided-too-soon.md) A successor decided without a retired home's last writes.
+- [5511](5511-a-guest-patched-too-soon.md) A guest patched before it had its own last writes.
+- [5512](5512-a-cancel-waited-for-a-policys-window.md) A cancel waited for its policy's window.
+- [5513](5513-tables-in-use-counted-as-idle.md) Tables in use counted as idle.
+- [5514](5514-each-server-allowed-a-whole-rate.md) Each server allowed a token's whole rate.
+- [5515](5515-a-partial-revocation-exited-with-0.md) A revocation that missed a site exited with 0.
+- [5516](5516-a-dry-run-passed-a-drain-of-two-nodes.md) A dry run passed a drain of two nodes that could not be made.
+- [5517](5517-a-diff-disagreed-with-an-import.md) A diff disagreed with an import, and did not say why.
+- [5518](5518-waiting-feed-readers-ended-a-server.md) Waiting readers of feeds ended a server.
+- [5519](5519-a-callback-stopped-all-retries.md) One blocking callback stopped every Java client's retries.
+- [5520](5520-a-waiting-line-moved-a-table-that-had-moved.md) A waiting line moved a table that an operator had just moved.
+- [5521](5521-a-move-ended-the-wait-after-a-retirement.md) A move ended the wait after a retirement.
+- [5522](5522-a-programs-own-numbers-became-strings.md) A TypeScript program's own large numbers became strings.
+- [5523](5523-a-past-retirement-stopped-a-guests-patches.md) A past retirement stopped a guest's patches beside one dead node.
+- [5524](5524-an-import-stopped-at-an-overtaken-retry.md) An import stopped at an overtaken retry.
+- [5525](5525-what-the-new-merge-has-broken.md) What the new merge has broken, and why it stays.
+- [5526](5526-a-far-site-joined-only-by-luck.md) A far site joined only by luck.
+- [5527](5527-pruned-points-hid-the-latest.md) Pruned points hid the latest.
+- [5528](5528-refused-puts-failed-a-point.md) Refused puts failed a point.
+- [5529](5529-a-backfill-revived-documents-in-a-folders-restore.md) A backfill revived documents in a table from a folder.
+- [5530](5530-what-outside-tests-found-in-these-fixes.md) What outside tests found in these fixes.
+- [5600](5600-mixed-large-requests-ended-a-server.md) Mixed requests for large documents ended a server.
+- [5601](5601-how-a-servers-heap-is-shared.md) How a server's heap is shared.
+- [5602](5602-a-paused-node-failed-requests-beside-large-puts.md) One paused node failed requests beside large puts.
+- [5603](5603-an-import-shut-out-other-batches.md) In a backlog, an import shut out other tokens' batches, and gave up itself.
+- [5700](5700-upgraded-tables-let-two-sites-win.md) Upgraded tables let two sites win one condition.
+- [5701](5701-who-says-that-a-table-keeps-any.md) How an operator keeps a table without a home.
+- [5702](5702-one-tables-expiry-held-up-all-others.md) One table's expiry held up all others in its groups.
+- [5703](5703-racks-that-were-given-later-were-ignored.md) Racks that were given later were ignored.
+- [5704](5704-a-removed-ring-stopped-a-sites-time.md) A removed ring stopped a site's `replicatedUpTo`.
