@@ -1236,6 +1236,7 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [5528](5528-refused-puts-failed-a-point.md) Refused puts failed a point.
 - [5529](5529-a-backfill-revived-documents-in-a-folders-restore.md) A backfill revived documents in a table from a folder.
 - [5530](5530-what-outside-tests-found-in-these-fixes.md) What outside tests found in these fixes.
+- [5531](5531-an-append-respelled-numbers.md) A TypeScript append respelled an array's numbers.
 - [5600](5600-mixed-large-requests-ended-a-server.md) Mixed requests for large documents ended a server.
 - [5601](5601-how-a-servers-heap-is-shared.md) How a server's heap is shared.
 - [5602](5602-a-paused-node-failed-requests-beside-large-puts.md) One paused node failed requests beside large puts.

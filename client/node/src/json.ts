@@ -62,7 +62,17 @@ export function stringify(doc: object, earlier?: string): string {
 }
 
 function hasShifted(value: object, before: unknown): boolean {
-  return Array.isArray(value) && Array.isArray(before) && value.length !== before.length;
+  return Array.isArray(value) && Array.isArray(before) && value.length !== before.length && !hasAllOf(before, value);
+}
+
+function hasAllOf(before: unknown, value: unknown): boolean {
+  if (before instanceof ExactNumber) {
+    return value instanceof ExactNumber ? value.text === before.text : value === Number(before.text);
+  }
+  if (typeof before !== "object" || before === null || typeof value !== "object" || value === null) {
+    return value === before;
+  }
+  return Object.entries(before).every(([name, it]) => hasAllOf(it, (value as Json)[name]));
 }
 
 function parseKeeping<T>(text: string, isKept: (number: string) => boolean): T {

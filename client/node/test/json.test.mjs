@@ -64,6 +64,11 @@ test("adding to an ExactNumber fails, and joins no texts", () => {
   assert.equal(`${id}`, id.text);
 });
 
+test("an append keeps the spellings before it", () => {
+  const doc = { all: [{ n: 10 }, 2, 3] };
+  assert.equal(stringify(doc, '{"all":[{"n":10.0},2.0]}'), '{"all":[{"n":10.0},2.0,3]}');
+});
+
 test("an element that has shifted does not take another's spelling", () => {
   assert.equal(stringify({ all: [2] }, '{"all":[2.0,2]}'), '{"all":[2]}');
 });
