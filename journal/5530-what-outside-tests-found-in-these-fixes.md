@@ -1,6 +1,6 @@
 # What outside tests found in these fixes
 
-Each find repeated, and passes its control. [5525](5525-what-the-new-merge-has-broken.md) has four more, and 5527 to 5529 those that are fixed. These are open, with cases in `by-hand/` that are expected to fail.
+Each find repeated, and passes its control. [5525](5525-what-the-new-merge-has-broken.md) has four more, and 5527 to 5529 and 5531 those that are fixed. These are open, with cases in `by-hand/` that are expected to fail.
 
 | case | cause | to try |
 | --- | --- | --- |
@@ -10,6 +10,8 @@ Each find repeated, and passes its control. [5525](5525-what-the-new-merge-has-b
 | `a-copy-that-uses-the-bucket-first-deletes` | Whoever finds no label claims the bucket | Claim it before a move into an archive is accepted |
 | `changing-the-interval-in-a-cut-shortens-keep` | A change copies its site's stale `keep` into a whole new row | Refuse it while a site is unheard, unless it names `keep` |
 | `versions-of-chains-that-0-7-0-pruned-stay` | Only recorded chains are swept | Report an unknown folder that has old versions |
+| `a-silent-ring-holds-up-other-writes` | A token has one line for all its tables in the room for work. Its puts of 10 kB to a healthy ring fell from 151 to 3 | A line and a share for each placement. One for each table would let a token fill the whole room |
+| `guests-large-writes-get-429` | A write holds seven times its bytes for a round trip. Of 100 kB and from 200 ms away, 1,764 passed and 318 got 429, against 3,872 and none | The same, and four times for a table without a mirror |
 
 ## Tests that have become less strict
 
@@ -22,6 +24,7 @@ A review of the changed tests named these. Each must get its strictness back.
 - The simulator's operator repairs the nodes that a new home waits for.
 - `ClonedClusterTest` no longer demands that the original spares a clone's objects, `LostClaims` no longer counts a false alarm of foreign marks, and `RarePaths` exempts two more events.
 - `spoilAnObject` no longer checks that replication goes on beside a missing object.
+- `a-site-counts-until-it-is-retired` no longer waits for a mover to be ready.
 - Ordinary seeds still have no bucket.
 
 ## Leads, by reading only
