@@ -486,7 +486,7 @@ class PointsTest {
     void aBucketThatRefusesOnlyPutsDelaysAPoint() {
         Cluster cluster = new Cluster(1, "east");
         cluster.schedule("", Duration.ofMinutes(1), Duration.ofDays(1));
-        cluster.await(() -> !cluster.points().isEmpty());
+        cluster.await(() -> cluster.points().stream().anyMatch(it -> it.state() == JobOutcome.State.DONE));
         cluster.bucket.refusePuts(true);
         cluster.write("t", "second");
         cluster.world.runFor(Duration.ofMinutes(8));
