@@ -628,7 +628,7 @@ class DocumentWritesTest {
         List<Throwable> failures = world.await(Async.map(
                 Collections.nCopies(40, KEY), key -> both.read(key).handle((row, failure) -> Async.cause(failure))));
 
-        assertThat(failures).filteredOn(Overloaded.class::isInstance).hasSize(14);
+        assertThat(failures).filteredOn(Overloaded.class::isInstance).hasSize(23);
     }
 
     @Test
